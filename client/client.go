@@ -1,6 +1,6 @@
 // Package client is the Go client of feeddb's HTTP interface.
 //
-// A Client fails over between routers, orders each write after its earlier ones, and resends
+// A Client avoids slow routers, fails over between them, orders each write after its earlier ones, and resends
 // unacknowledged ops so that every increment counts once. A Batch can be sent again or saved. A Writer joins single ops into requests.
 // Errors that come from a router can be inspected with errors.As and *api.Error.
 package client
@@ -20,7 +20,8 @@ import (
 
 // Options configures a Client. Only URLs is required.
 type Options struct {
-	// URLs are routers of the nearest region, such as "http://127.0.0.1:7100". Requests rotate over them.
+	// URLs are routers of the nearest region, such as "http://127.0.0.1:7100". A slower one gets fewer requests,
+	// and a read whose answer is overdue is also sent to another one.
 	URLs []string
 	// FallbackURLs are routers of other regions, used while none of URLs is ready,
 	// and for a request whose shards the nearest region cannot reach.

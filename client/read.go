@@ -50,8 +50,8 @@ func (c *Client) Query(ctx context.Context, query api.QueryRequest) (*api.QueryR
 		}
 	}
 	var answer api.QueryResponse
-	timeout := c.getReadTimeout(time.Duration(query.DeadlineMS) * time.Millisecond)
-	if err := c.call(ctx, request{method: http.MethodPost, path: "/v1/query", timeout: timeout}, &query, &answer); err != nil {
+	outgoing := c.newReadRequest(http.MethodPost, "/v1/query", time.Duration(query.DeadlineMS)*time.Millisecond)
+	if err := c.call(ctx, outgoing, &query, &answer); err != nil {
 		return nil, addCoverage(err, answer.Coverage)
 	}
 	return &answer, c.checkCoverage(answer.Coverage)
@@ -86,15 +86,16 @@ func (c *Client) ReadEntity(ctx context.Context, collection, id string, options 
 	}
 	path := strings.TrimSuffix(getCollectionPath(collection)+"/entities/"+url.PathEscape(id)+"?"+parameters.Encode(), "?")
 	var answer api.EntityResponse
-	err := c.call(ctx, request{method: http.MethodGet, path: path, timeout: c.getReadTimeout(options.Deadline)}, nil, &answer)
+	err := c.call(ctx, c.newReadRequest(http.MethodGet, path, options.Deadline), nil, &answer)
 	if err != nil && GetCode(err) != api.CodeEntityNotFound {
 		return nil, addCoverage(err, answer.Coverage)
 	}
 	return &answer, c.checkCoverage(answer.Coverage)
 }
 
-func (c *Client) getReadTimeout(deadline time.Duration) time.Duration {
-	return cmp.Or(max(deadline, 0), api.DefaultDeadline) + c.options.ReadTimeoutMargin
+func (c *Client) newReadRequest(method, path string, deadline time.Duration) request {
+	deadline = cmp.Or(max(deadline, 0), api.DefaultDeadline)
+	return request{method: method, path: path, readDeadline: deadline, timeout: deadline + c.options.ReadTimeoutMargin}
 }
 
 func (c *Client) checkCoverage(coverage api.Coverage) error {

@@ -16,12 +16,13 @@ import (
 )
 
 type request struct {
-	method   string
-	path     string
-	body     []byte
-	timeout  time.Duration // Of one attempt.
-	expiry   time.Time     // Of a write, or zero.
-	changeID string        // The value of api.HeaderChangeID, or empty.
+	method       string
+	path         string
+	body         []byte
+	timeout      time.Duration // Of one attempt.
+	readDeadline time.Duration // Of a query or an entity read, or zero.
+	expiry       time.Time     // Of a write, or zero.
+	changeID     string        // The value of api.HeaderChangeID, or empty.
 }
 
 // sendFunc makes one attempt.
@@ -71,7 +72,12 @@ func (c *Client) sendWithFailover(ctx context.Context, outgoing request, send se
 	var attempted []*router
 	for target := c.routers.selectRouter(nil); target != nil; target = c.routers.selectRouter(attempted) {
 		attempted = append(attempted, target)
-		incoming, err = send(ctx, target, outgoing)
+		if outgoing.readDeadline > 0 && len(attempted) == 1 {
+			result, hedgeTarget := c.sendWithHedge(ctx, target, outgoing)
+			incoming, err, attempted = result.incoming, result.err, append(attempted, hedgeTarget)
+		} else {
+			incoming, err = send(ctx, target, outgoing)
+		}
 		if incoming.isRegionFailure {
 			return c.sendToAlternatives(ctx, outgoing, send, attempted, incoming, err)
 		}
@@ -93,12 +99,18 @@ func (c *Client) sendToAlternatives(ctx context.Context, outgoing request, send 
 	return failed, failure
 }
 
-// send makes one attempt and records whether the router was available.
+// send makes one attempt and records whether the router was available, and how fast.
 func (c *Client) send(ctx context.Context, target *router, outgoing request) (response, error) {
-	for _, due := range c.routers.takeDueProbes(time.Now()) {
+	start := time.Now()
+	for _, due := range c.routers.takeDueProbes(start) {
 		go c.probeRouter(due)
 	}
+	c.routers.balancer.BeginRequest(target.index, start)
 	incoming, err := c.exchange(ctx, target.baseURL+outgoing.path, outgoing)
+	c.routers.balancer.EndRequest(target.index, incoming.status != 0, time.Now())
+	if outgoing.readDeadline > 0 {
+		c.recordRead(ctx, target, outgoing, start, err)
+	}
 	if ctx.Err() == nil {
 		c.routers.recordResult(target, !isRouterFailure(err) && !incoming.isUnready)
 	}

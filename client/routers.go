@@ -3,17 +3,21 @@ package client
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/feeddb/feeddb/client/balancer"
 )
 
 // probeInterval is the time between two requests for an unavailable router's /readyz, and their timeout.
 const probeInterval = time.Second
 
 type router struct {
+	index      int // In routerPool.routers.
 	baseURL    string
 	isFallback bool
 	nextProbe  time.Time // Zero while the router is available. Guarded by routerPool.mutex.
@@ -21,28 +25,27 @@ type router struct {
 
 // routerPool orders routers by preference. It never excludes one.
 type routerPool struct {
-	routers []*router // The routers of Options.URLs come first.
-
-	mutex     sync.Mutex
-	rotations [3]int // By rank.
+	routers  []*router          // The routers of Options.URLs come first.
+	balancer *balancer.Balancer // It chooses among routers of one rank.
+	mutex    sync.Mutex
 }
 
 func newRouterPool(urls, fallbackURLs []string) (*routerPool, error) {
 	if len(urls) == 0 {
 		return nil, errors.New("URLs is empty; expected at least one router URL")
 	}
-	pool := &routerPool{}
+	pool := &routerPool{balancer: balancer.New(len(urls) + len(fallbackURLs))}
 	for index, text := range slices.Concat(urls, fallbackURLs) {
 		parsed, err := url.Parse(text)
 		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
 			return nil, fmt.Errorf("router URL %q is invalid; expected http://HOST:PORT or https://HOST:PORT", text)
 		}
-		pool.routers = append(pool.routers, &router{baseURL: strings.TrimRight(text, "/"), isFallback: index >= len(urls)})
+		pool.routers = append(pool.routers, &router{index: index, baseURL: strings.TrimRight(text, "/"), isFallback: index >= len(urls)})
 	}
 	return pool, nil
 }
 
-// selectRouter rotates over the most preferred routers that are not in excluded.
+// selectRouter returns one of the most preferred routers that are not in excluded.
 // It returns nil if all are excluded.
 func (p *routerPool) selectRouter(excluded []*router) *router {
 	return p.selectAmong(func(r *router) bool { return !slices.Contains(excluded, r) })
@@ -66,23 +69,32 @@ func (p *routerPool) selectAlternative(excluded []*router) *router {
 func (p *routerPool) selectAmong(isEligible func(*router) bool) *router {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	candidates := make([]*router, 0, 8)
-	for _, candidate := range p.routers {
-		switch {
+	candidates, bestRank := make([]int, 0, 8), math.MaxInt
+	for index, candidate := range p.routers {
+		switch rank := candidate.getRank(); {
 		case !isEligible(candidate):
-		case len(candidates) == 0 || candidate.getRank() == candidates[0].getRank():
-			candidates = append(candidates, candidate)
-		case candidate.getRank() < candidates[0].getRank():
-			candidates = append(candidates[:0], candidate)
+		case rank == bestRank:
+			candidates = append(candidates, index)
+		case rank < bestRank:
+			candidates, bestRank = append(candidates[:0], index), rank
 		}
 	}
 	if len(candidates) == 0 {
 		return nil
 	}
-	rotation := &p.rotations[candidates[0].getRank()]
-	selected := candidates[*rotation%len(candidates)]
-	*rotation++
-	return selected
+	return p.routers[p.balancer.SelectRouter(candidates, time.Now())]
+}
+
+// listHedgeTargets returns the indexes of the available routers of the nearest region, other than target.
+func (p *routerPool) listHedgeTargets(target *router) (indexes []int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index, candidate := range p.routers {
+		if candidate != target && candidate.getRank() == 0 {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // takeDueProbes returns the unavailable routers that the caller must probe.

@@ -117,7 +117,7 @@ func TestOutageExcusesOnlyAnswersThatItMadeLate(t *testing.T) {
 		expectedPass            bool
 	}{{500, 700, true}, {30, 89, true}, {30, 91, false}, {-1, 61, false}} {
 		attempt := queryAttempt{
-			query: workload.Query{Deadline: workload.Deadline}, sent: scheduled,
+			drawnQuery: drawnQuery{query: workload.Query{Deadline: workload.Deadline}}, sent: scheduled,
 			outageEnd: scheduled.Add(time.Duration(testCase.outageEndMs) * time.Millisecond), received: scheduled.Add(time.Duration(testCase.receivedMs) * time.Millisecond),
 		}
 		result := PhaseResult{Queries: attempt.classifyOutcome(scheduled), Causes: map[string]int64{attempt.findLateCause(scheduled): 1}}

@@ -64,6 +64,9 @@ type httpConnection struct {
 	connecting time.Duration
 	// hasExpiry adds api.HeaderExpires to the request in progress.
 	hasExpiry bool
+	// sendHedge, unless it is nil, is called if the next response has not arrived by hedgeTime.
+	sendHedge func()
+	hedgeTime time.Time
 }
 
 type requestBuffers struct{ body, message []byte }
@@ -163,6 +166,7 @@ func (c *httpConnection) Close() {
 // without a timeout is repeated once on a new socket.
 func (c *httpConnection) sendRequest(methodAndPath string, appendBody func([]byte) []byte) (err error) {
 	c.connecting = 0
+	defer func() { c.sendHedge = nil }()
 	for range 2 {
 		err = c.attemptRequest(methodAndPath, appendBody)
 		if err == nil {
@@ -242,7 +246,11 @@ func (c *httpConnection) readResponse() error {
 		c.responseBuffers = nil
 	}
 	if c.inputWaiter != nil {
-		if err := c.inputWaiter.WaitForInput(); err != nil {
+		if c.sendHedge != nil && errors.Is(c.inputWaiter.WaitForInput(c.hedgeTime), os.ErrDeadlineExceeded) {
+			c.sendHedge()
+			c.sendHedge = nil
+		}
+		if err := c.inputWaiter.WaitForInput(time.Time{}); err != nil {
 			return err
 		}
 	}

@@ -165,7 +165,7 @@ func (s *session) waitForProfiles(ctx context.Context, profiles ...*workload.Pro
 // fetchCompleteAnswer repeats a query until its answer is wrong or not degraded.
 func (s *session) fetchCompleteAnswer(ctx context.Context, connection Connection, query workload.Query) (*queryAttempt, error) {
 	query.Deadline = offlineDeadline
-	attempt := &queryAttempt{query: query}
+	attempt := &queryAttempt{drawnQuery: drawnQuery{query: query}}
 	for start := time.Now(); time.Since(start) < offlineTimeout && !errors.Is(attempt.sendErr, ErrInvalidRequest); {
 		if s.sendAndCheck(connection, attempt) && !attempt.answer.Degraded || attempt.answerErr != nil {
 			return attempt, nil

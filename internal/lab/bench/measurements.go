@@ -94,6 +94,7 @@ type measurements struct {
 	// WriteLatency is indexed by endpoint and class.
 	WriteLatency    [][workload.VisibilityCount]histogram
 	OmissionSamples int64
+	ClientHedges    int64
 	Traces          traceMeasurements
 	// Causes counts the reasons of degraded answers, and where late answers were delayed.
 	Causes      map[string]int64
@@ -160,6 +161,7 @@ func (m *measurements) addFrom(other *measurements) {
 	}
 	m.Traces.addFrom(&other.Traces)
 	m.OmissionSamples += other.OmissionSamples
+	m.ClientHedges += other.ClientHedges
 	for cause, count := range other.Causes {
 		m.Causes[cause] += count
 	}

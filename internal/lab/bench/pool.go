@@ -19,6 +19,8 @@ type request struct {
 	random    workload.Random
 	// duplicate is set for the second copy of a batch.
 	duplicate *batch
+	// hedged is set for both attempts of a query once the second is sent.
+	hedged *hedgedQuery
 }
 
 // worker is a task that owns one connection, and the request that it is sending.
@@ -58,7 +60,10 @@ func (p *workerPool) startWorker(first *request) {
 		}
 		defer w.connection.Close()
 		for ; w.hasRequest || w.waitForRequest(); w.hasRequest = false {
+			client := &p.sender.trial.clients[p.endpoint]
+			client.BeginRequest(p.endpoint, time.Now())
 			p.sender.sendRequest(w)
+			client.EndRequest(p.endpoint, true, time.Now())
 			w.setDialing(false)
 		}
 	})

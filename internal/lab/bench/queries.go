@@ -13,9 +13,17 @@ import (
 // deadlineSlack is how long after its deadline an answer is promised at the latest.
 const deadlineSlack = 10 * time.Millisecond
 
+// drawnQuery is a query, and its part in the workload.
+type drawnQuery struct {
+	query                  workload.Query
+	isSide, isStandardFeed bool
+	// ownWrite is an acknowledged write of the viewer that the answer must show, or nil.
+	ownWrite *workload.Op
+}
+
 // queryAttempt is one query and its outcome. Attempts are pooled for the answer's buffers.
 type queryAttempt struct {
-	query              workload.Query
+	drawnQuery
 	answer             checker.Answer
 	sent, received     time.Time
 	sendErr, answerErr error
@@ -75,22 +83,47 @@ func (t *trial) newQueryTraffic(phases []phase) traffic {
 	}
 }
 
+func (t *trial) drawQuery(w *worker) (drawn drawnQuery) {
+	next := &w.request
+	if drawn.isSide = next.random.Float64() <= next.phase.sideShare; drawn.isSide {
+		drawn.query = next.phase.drawSideQuery(&next.random)
+		return drawn
+	}
+	drawn.query = next.phase.drawQuery(&next.random)
+	drawn.query.IsTraced = next.random.Float64() <= next.phase.traceShare
+	if drawn.isStandardFeed = next.phase.hasStandardQueries && drawn.query.Kind == workload.QueryFeed; drawn.isStandardFeed {
+		t.followOwnWrite(w.endpoint, &drawn)
+	}
+	return drawn
+}
+
 func (t *trial) runQuery(w *worker) {
-	next, endpoint := &w.request, w.endpoint
+	next := &w.request
 	attempt := queryAttempts.Get().(*queryAttempt)
 	defer queryAttempts.Put(attempt)
-	isSide := next.random.Float64() <= next.phase.sideShare
-	if isSide {
-		attempt.query = next.phase.drawSideQuery(&next.random)
+	if next.hedged != nil {
+		attempt.drawnQuery = next.hedged.drawn
 	} else {
-		attempt.query = next.phase.drawQuery(&next.random)
+		attempt.drawnQuery = t.drawQuery(w)
+		t.planHedge(w, attempt)
 	}
-	attempt.query.IsTraced = !isSide && next.random.Float64() <= next.phase.traceShare
-	var isCorrect bool
-	if !isSide && next.phase.hasStandardQueries && attempt.query.Kind == workload.QueryFeed {
-		isCorrect = t.sendStandardFeed(w, attempt)
-	} else {
-		isCorrect = t.sendAndCheck(w.connection, attempt)
+	isCorrect := t.sendAndCheck(w.connection, attempt)
+	t.recordReadLatency(w.endpoint, attempt)
+	switch {
+	case next.hedged == nil || next.hedged.isOutcome(attempt):
+		t.recordOutcome(w, attempt, isCorrect)
+	case attempt.answerErr != nil: // An application would discard it, but no answer may be wrong.
+		next.phase.updateMeasurements(w.sender.recorderIndex, func(m *measurements) {
+			m.Queries.Wrong++
+			m.WrongErrors = appendExamples(m.WrongErrors, t.topology.Endpoints[w.endpoint].Name+": "+attempt.answerErr.Error())
+		})
+	}
+}
+
+func (t *trial) recordOutcome(w *worker, attempt *queryAttempt, isCorrect bool) {
+	next, endpoint := &w.request, w.endpoint
+	if isCorrect && attempt.isStandardFeed {
+		t.reactToFeed(w, attempt)
 	}
 	if isCorrect && t.sampleRequested.Load() && t.sampleRequested.Swap(false) {
 		t.samples <- timedSample{t.history.NewSample(&attempt.query, &attempt.answer), attempt.sent, next.phase}
@@ -116,7 +149,7 @@ func (t *trial) runQuery(w *worker) {
 		if expected := next.phase.expectedMissing; expected != nil && !slices.Equal(attempt.answer.MissingShards, expected[t.topology.Endpoints[endpoint].Region]) {
 			m.Causes[unexpectedShardsCause]++
 		}
-		if isSide {
+		if attempt.isSide {
 			m.SideQueries.addFrom(&counts)
 		} else {
 			m.recordQuery(t.topology.Endpoints[endpoint].Name, next, attempt, &counts)

@@ -71,26 +71,25 @@ func (t *trial) drawReaction(endpoint int, next *request) workload.Op {
 	return t.workload.DrawReaction(&next.random, t.workload.DrawViewer(&next.random, t.Partition), t.workload.DrawPopularItem(&next.random, next.scheduled))
 }
 
-// sendStandardFeed is sendAndCheck for a feed that may be replaced by that of a viewer who has just written.
-func (t *trial) sendStandardFeed(w *worker, attempt *queryAttempt) (isCorrect bool) {
-	region := t.reactions[w.endpoint]
-	op, followsWrite := region.takeAcknowledged()
-	if followsWrite {
-		attempt.query.Viewer, attempt.query.Interests = op.Entity, t.workload.Interests(op.Entity)
+// followOwnWrite replaces a standard feed by that of a viewer who has just written, if there is one.
+func (t *trial) followOwnWrite(endpoint int, drawn *drawnQuery) {
+	if op, ok := t.reactions[endpoint].takeAcknowledged(); ok {
+		drawn.query.Viewer, drawn.query.Interests, drawn.ownWrite = op.Entity, t.workload.Interests(op.Entity), new(op)
 	}
-	isCorrect = t.sendAndCheck(w.connection, attempt)
-	switch {
-	case isCorrect && followsWrite:
-		isChecked, err := t.history.CheckOwnWrite(&attempt.query, &attempt.answer, &op)
-		w.request.phase.updateMeasurements(w.sender.recorderIndex, func(m *measurements) {
-			m.Writes.ReadBack += countIf(isChecked)
-			if err != nil {
-				m.Writes.NotReadBack++
-				m.OtherErrors = appendExamples(m.OtherErrors, t.topology.Endpoints[w.endpoint].Name+": "+err.Error())
-			}
-		})
-	case isCorrect:
-		region.offerFeed(t.history, &attempt.query, attempt.answer.Hits)
+}
+
+// reactToFeed checks a correct answer for its viewer's own write, or else offers it for a reaction.
+func (t *trial) reactToFeed(w *worker, attempt *queryAttempt) {
+	if attempt.ownWrite == nil {
+		t.reactions[w.endpoint].offerFeed(t.history, &attempt.query, attempt.answer.Hits)
+		return
 	}
-	return isCorrect
+	isChecked, err := t.history.CheckOwnWrite(&attempt.query, &attempt.answer, attempt.ownWrite)
+	w.request.phase.updateMeasurements(w.sender.recorderIndex, func(m *measurements) {
+		m.Writes.ReadBack += countIf(isChecked)
+		if err != nil {
+			m.Writes.NotReadBack++
+			m.OtherErrors = appendExamples(m.OtherErrors, t.topology.Endpoints[w.endpoint].Name+": "+err.Error())
+		}
+	})
 }

@@ -46,7 +46,9 @@ type PhaseResult struct {
 
 	Queries QueryCounts `json:"queries"`
 	// SideQueries are the off-standard queries that a scenario mixes into the standard ones.
-	SideQueries     QueryCounts      `json:"side_queries,omitzero"`
+	SideQueries QueryCounts `json:"side_queries,omitzero"`
+	// ClientHedges counts the queries that were also sent to a second router.
+	ClientHedges    int64            `json:"client_hedges"`
 	QueryLatency    Percentiles      `json:"query_latency"`
 	SendDelay       Percentiles      `json:"send_delay"`
 	IdlePauses      Percentiles      `json:"idle_process_pauses"`
@@ -93,7 +95,7 @@ func (s *session) buildPhaseResult(run *phaseRun, m *measurements) *PhaseResult 
 	result := &PhaseResult{
 		Name: run.name, Start: run.start, Seconds: m.Seconds, QueryRate: run.queryRate, OpRate: run.opRate,
 		GoodRate: divide(float64(m.Queries.Good), m.Seconds),
-		Queries:  m.Queries, SideQueries: m.SideQueries, Causes: m.Causes, LateAnswers: m.LateAnswers, OmissionSamples: m.OmissionSamples,
+		Queries:  m.Queries, SideQueries: m.SideQueries, ClientHedges: m.ClientHedges, Causes: m.Causes, LateAnswers: m.LateAnswers, OmissionSamples: m.OmissionSamples,
 		QueryLatency: m.QueryLatency.computePercentiles(), SendDelay: m.SendDelay.computePercentiles(), IdlePauses: m.IdlePauses.computePercentiles(),
 		Writes: m.Writes, VisibilityLag: m.VisibilityLag.computePercentiles(),
 		Servers: sumNodes(m.Nodes), Nodes: m.Nodes, GeneratorCores: m.GeneratorCores, Machine: m.Machine,
@@ -151,3 +153,7 @@ func (t *TrialResult) listGates() (gates []Gate) {
 }
 
 func (t *TrialResult) hasPassed() bool { return len(listFailedGates(t.listGates())) == 0 }
+
+func (r *PhaseResult) getClientHedgePercent() float64 {
+	return 100 * divide(float64(r.ClientHedges), float64(r.Queries.Offered+r.SideQueries.Offered))
+}

@@ -23,6 +23,10 @@ func checkExtraCalls(r *PhaseResult) Gate {
 	return newGate("extra_calls", percent <= 5, "%.2f%%, limit 5%%", percent)
 }
 
+func checkExtraRequests(r *PhaseResult) Gate {
+	return newGate("extra_requests", r.getClientHedgePercent() <= 5, "%.2f%%, limit 5%%", r.getClientHedgePercent())
+}
+
 // newRecoveryGate limits the time from the start of a phase to the end of the last
 // TimelineInterval in which under 99% of the answers were good.
 func newRecoveryGate(limit time.Duration) gateFunc {

@@ -94,6 +94,6 @@ func (s *session) buildSlowMachinePhases(rate float64) []phase {
 		}
 		return pausers.Wait()
 	}
-	slow := newPhase(steadyPhaseName, rate, s.Duration, checkGoodShare, checkRefusals, checkBlankFeeds, checkExtraCalls, checkImmediateFaultWrites, checkEventualFaultWrites)
+	slow := newPhase(steadyPhaseName, rate, s.Duration, checkGoodShare, checkRefusals, checkBlankFeeds, checkExtraCalls, checkExtraRequests, checkImmediateFaultWrites, checkEventualFaultWrites)
 	return []phase{s.newWarmup(rate).withAction(disturb), slow.withAction(disturb), s.newHealedPhase(rate)}
 }

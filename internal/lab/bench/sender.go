@@ -128,7 +128,7 @@ func (s *sender) dispatchRequests(dueTime time.Time) time.Time {
 		case dueTime.Sub(next.scheduled) > maxSendDelay:
 			s.dropRequest(&next)
 		default:
-			s.pools[next.random.Uint32N(uint32(len(s.pools)))].submitRequest(&next)
+			s.pools[s.trial.selectEndpoint(&next.random, dueTime)].submitRequest(&next)
 		}
 	}
 }

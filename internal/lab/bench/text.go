@@ -77,8 +77,8 @@ func writeUsage(output io.Writer, r *PhaseResult) {
 	}
 	cpuMicroseconds := r.Servers.Cores * r.Seconds * 1e6
 	if queryCount := float64(r.Queries.countAnswered() + r.SideQueries.countAnswered()); queryCount > 0 {
-		writeRow(output, "per query", "%.0f us of server CPU with its writes, %.2f calls, %.2f%% of them hedges",
-			cpuMicroseconds/queryCount, r.Servers.Calls/queryCount, 100*divide(r.Servers.Hedges, r.Servers.Calls))
+		writeRow(output, "per query", "%.0f us of server CPU with its writes, %.2f calls, %.2f%% of them hedges; the client hedged %.2f%%",
+			cpuMicroseconds/queryCount, r.Servers.Calls/queryCount, 100*divide(r.Servers.Hedges, r.Servers.Calls), r.getClientHedgePercent())
 	} else if r.OpRate > 0 {
 		writeRow(output, "per op", "%.1f us of server CPU", divide(cpuMicroseconds, float64(r.Writes.Acknowledged)))
 	}

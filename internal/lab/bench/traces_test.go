@@ -23,7 +23,7 @@ func TestLateAnswerIsAttributed(t *testing.T) {
 		"late_by_send_delay":    {router: 5 * ms, sendDelay: 56 * ms},
 	} {
 		attempt := queryAttempt{
-			query: workload.Query{Deadline: workload.Deadline}, answer: checker.Answer{TookMs: convertToMs(times.router)},
+			drawnQuery: drawnQuery{query: workload.Query{Deadline: workload.Deadline}}, answer: checker.Answer{TookMs: convertToMs(times.router)},
 			sent: scheduled.Add(times.sendDelay), received: scheduled.Add(times.sum()),
 			connecting: times.connecting, readDelay: times.readDelay, routerSocket: times.routerSocket,
 		}

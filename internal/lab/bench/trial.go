@@ -103,6 +103,7 @@ type trial struct {
 	threads   []*sendThread
 	schedules []*schedule
 	reactions []*regionReactions // Indexed by endpoint.
+	clients   []regionClient     // Indexed by endpoint.
 	// sampleRequested asks the next answer to be sent to samples.
 	sampleRequested atomic.Bool
 	samples         chan timedSample
@@ -196,7 +197,7 @@ func suspendGarbageCollection() (resume func()) {
 func (s *session) runTrial(ctx context.Context, scenario string, rate float64, phases []phase) (*TrialResult, error) {
 	defer suspendGarbageCollection()()
 	s.logProgress("running %s at %.0f queries/s", scenario, rate)
-	t := &trial{session: s, reactions: newReactions(&s.topology), samples: make(chan timedSample, 1), traces: make(chan queryTrace, 256)}
+	t := &trial{session: s, reactions: newReactions(&s.topology), clients: newRegionClients(&s.topology), samples: make(chan timedSample, 1), traces: make(chan queryTrace, 256)}
 	durationsBefore := s.readNodeDurations(ctx)
 	runs, readings, err := t.runPhases(ctx, fmt.Sprintf("%s-%.0f", scenario, rate), phases)
 	if err != nil {

@@ -81,7 +81,7 @@ func (t *trial) waitForProbeTime(ctx context.Context) bool {
 }
 
 func (t *trial) waitUntilVisible(ctx context.Context, connection Connection, run *phaseRun, probe *visibilityProbe) {
-	attempt := &queryAttempt{query: probe.query}
+	attempt := &queryAttempt{drawnQuery: drawnQuery{query: probe.query}}
 	for start := time.Now(); time.Since(start) < visibilityTimeout; {
 		if t.sendAndCheck(connection, attempt) && len(attempt.answer.MissingShards) == 0 && probe.isVisible(attempt.answer.Hits) {
 			return

@@ -13,7 +13,8 @@ type ManualLoop struct {
 type DialedConn interface {
 	Conn
 	// WaitForInput returns once a Read would probably not wait, so that no buffer is held until then.
-	WaitForInput() error
+	// It fails at the read deadline, or at deadline if that is earlier and not zero.
+	WaitForInput(deadline time.Time) error
 }
 
 // NewManual returns a loop with no tasks. It opens its poller in the first Dial.

@@ -58,12 +58,12 @@ func (c *connection) waitForHandshake(target unix.Sockaddr) error {
 	return os.ErrDeadlineExceeded
 }
 
-func (c *connection) WaitForInput() error {
+func (c *connection) WaitForInput(waitDeadline time.Time) error {
 	if err := c.Flush(); err != nil {
 		return err
 	}
 	c.unyieldedBytes = 0
-	for deadline := time.Duration(c.readDeadline.Load()); !c.isReadable.Load() && !c.hasHangup.Load(); c.reader.waitUntil(deadline) {
+	for deadline := min(toClockTime(waitDeadline), time.Duration(c.readDeadline.Load())); !c.isReadable.Load() && !c.hasHangup.Load(); c.reader.waitUntil(deadline) {
 		if hasPassed(deadline) {
 			return c.wrapError("read", os.ErrDeadlineExceeded)
 		}
