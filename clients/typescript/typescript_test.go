@@ -25,9 +25,9 @@ func readText(t *testing.T, path string) string {
 
 func TestTypeScriptClient(t *testing.T) {
 	t.Parallel()
-	vectorsPath, err := filepath.Abs("../../client/testdata/op_ids.json")
+	testdataDirectory, err := filepath.Abs("../../client/testdata")
 	assertion.RequireNoError(t, err)
-	toolchain.RunScript(t, toolchain.BuildTypeScript(t), "node --test dist/test/*.test.js", "FEEDDB_TEST_OP_IDS="+vectorsPath)
+	toolchain.RunScript(t, toolchain.BuildTypeScript(t), "node --test dist/test/*.test.js", "FEEDDB_TESTDATA="+testdataDirectory)
 }
 
 // TestManualPage builds the package, and installs and uses it in a new project outside the checkout.

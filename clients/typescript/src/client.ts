@@ -221,8 +221,8 @@ export class Client {
   }
 
   #sendRead(request: Omit<Request, "timeoutMs">, deadlineMs: number | undefined): Promise<Response> {
-    const timeoutMs = Math.max(Number(deadlineMs) || DEFAULT_DEADLINE_MS, 0) + this.#timeouts.readTimeoutMarginMs;
-    return this.#transport.sendWithFailover({ ...request, timeoutMs });
+    const readDeadlineMs = Math.max(Number(deadlineMs) || DEFAULT_DEADLINE_MS, 1);
+    return this.#transport.sendWithFailover({ ...request, readDeadlineMs, timeoutMs: readDeadlineMs + this.#timeouts.readTimeoutMarginMs });
   }
 
   #createRequest(method: Request["method"], path: string, options: CallOptions, body?: object): Request {

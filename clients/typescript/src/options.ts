@@ -1,7 +1,7 @@
 import type { Visibility } from "./api/write.js";
 
 export interface ClientOptions {
-  /** Routers of the nearest region, such as "http://127.0.0.1:7100". Requests rotate over them. */
+  /** Routers of the nearest region, such as "http://127.0.0.1:7100". A slower one gets fewer requests. */
   urls: string | readonly string[];
   /** Routers of other regions, used while none of urls responds or reaches the needed shards. */
   fallbackUrls?: string | readonly string[];

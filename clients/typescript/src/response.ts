@@ -107,6 +107,11 @@ export class Response {
     return 1000 * (Number(this.getHeader("retry-after")) || 0);
   }
 
+  /** Reports whether it is a read's result, which no other router would improve. */
+  isAnswer(): boolean {
+    return !this.error || this.code === "entity_not_found";
+  }
+
   /** Reports whether the status shows that nothing was applied. */
   isRefusal(): boolean {
     return this.status >= 300 && this.status < 500;

@@ -1,7 +1,9 @@
+import { Balancer, RouterLoad } from "./balancer.js";
+
 /** The time between two requests for an unavailable router's /readyz, and their timeout. */
 export const PROBE_INTERVAL_MS = 1000;
 
-export class Router {
+export class Router extends RouterLoad {
   readonly url: URL;
   /** In performance.now(). Undefined while the router is available. */
   nextProbeMs?: number;
@@ -10,6 +12,7 @@ export class Router {
     text: string,
     readonly isFallback: boolean,
   ) {
+    super();
     if (!/^https?:\/\//i.test(text) || !URL.canParse(text)) {
       throw new TypeError(`router URL ${JSON.stringify(text)} is invalid; expected http://HOST:PORT or https://HOST:PORT`);
     }
@@ -31,10 +34,10 @@ export class Router {
   }
 }
 
-/** Orders routers by preference, and rotates over equals. It never excludes one. */
+/** Orders routers by preference, and lets its balancer choose among equals. It never excludes one. */
 export class RouterPool {
+  readonly balancer = new Balancer();
   readonly #routers: Router[];
-  readonly #rotations: [number, number, number] = [0, 0, 0]; // By rank.
 
   constructor(urls: string | readonly string[], fallbackUrls: string | readonly string[]) {
     if (!urls || urls.length === 0) throw new TypeError("urls is empty; expected at least one router URL");
@@ -58,6 +61,11 @@ export class RouterPool {
     return this.#selectAmong((router) => router.isFallback && router.isAvailable && !excluded.includes(router)) ?? this.selectAvailable(excluded);
   }
 
+  /** Returns the available routers of the nearest region, other than target. */
+  listHedgeTargets(target: Router): Router[] {
+    return this.#routers.filter((router) => router !== target && router.rank === 0);
+  }
+
   hasAvailableRouter(excluded: readonly Router[]): boolean {
     return this.#routers.some((router) => router.isAvailable && !excluded.includes(router));
   }
@@ -75,6 +83,6 @@ export class RouterPool {
     const rank = ([0, 1, 2] as const).find((candidate) => eligible.some((router) => router.rank === candidate));
     if (rank === undefined) return undefined;
     const candidates = eligible.filter((router) => router.rank === rank);
-    return candidates[this.#rotations[rank]++ % candidates.length];
+    return this.balancer.selectRouter(candidates, performance.now());
   }
 }

@@ -26,6 +26,8 @@ export interface Request extends CallOptions {
   headers?: Record<string, string>;
   /** Of one attempt, once it has a connection. */
   timeoutMs: number;
+  /** Of a query or an entity read. */
+  readDeadlineMs?: number;
 }
 
 export class Transport {
@@ -51,13 +53,13 @@ export class Transport {
 
   /** Calls send with one router after another, until one responds and reaches the needed nodes. */
   async sendWithFailover(request: Request, send = (router: Router) => this.send(router, request)): Promise<Response> {
-    const attempted: Router[] = [];
-    let response: Response;
     let router: Router | undefined = this.routers.selectRouter();
-    do {
+    const attempted = [router];
+    let response = await (request.readDeadlineMs ? this.#sendWithHedge(router, request, request.readDeadlineMs, attempted) : send(router));
+    while (response.isRouterFailure() && !request.signal?.aborted && (router = this.routers.selectRemaining(attempted))) {
       attempted.push(router);
       response = await send(router);
-    } while (response.isRouterFailure() && !request.signal?.aborted && (router = this.routers.selectRemaining(attempted)));
+    }
     while (response.isRegionFailure() && !request.signal?.aborted && (router = this.routers.selectAlternative(attempted))) {
       attempted.push(router);
       const alternative = await send(router);
@@ -66,10 +68,44 @@ export class Transport {
     return response;
   }
 
-  /** Makes one attempt, and records whether router was available. */
+  /** Sends a read to router and, if its answer is overdue, to another one, which it adds to attempted. The slower attempt keeps its connection. */
+  async #sendWithHedge(router: Router, request: Request, deadlineMs: number, attempted: Router[]): Promise<Response> {
+    const [first, alternatives] = [this.send(router, request), this.routers.listHedgeTargets(router)];
+    if (alternatives.length === 0) return first;
+    const early = await new Promise<Response | undefined>((resolve, reject) => {
+      const timer = new AttemptTimer(() => {
+        resolve(undefined);
+      });
+      timer.restart(this.routers.balancer.planHedge(alternatives, deadlineMs, performance.now()), "an answer");
+      void first.then(resolve, reject).finally(() => {
+        timer.stop();
+      });
+    });
+    const hedgeTarget = early ? undefined : this.routers.balancer.selectHedge(alternatives, performance.now());
+    if (!hedgeTarget) return first;
+    attempted.push(hedgeTarget);
+    const attempts = [first, this.send(hedgeTarget, request)];
+    const faster = await Promise.race(attempts);
+    if (faster.isAnswer()) return faster;
+    return (await Promise.all(attempts)).find((response) => response !== faster && !response.isRouterFailure()) ?? faster;
+  }
+
+  /** Makes one attempt, and records whether router was available, and how fast. */
   async send(router: Router, request: Request): Promise<Response> {
     for (const due of this.routers.takeDueProbes()) void this.send(due, { method: "GET", path: PROBE_PATH, timeoutMs: PROBE_INTERVAL_MS });
-    const response = await this.#exchange(router.url, request);
+    const startMs = performance.now();
+    let response: Response | undefined;
+    router.beginRequest(startMs);
+    try {
+      response = await this.#exchange(router.url, request);
+    } finally {
+      router.endRequest(Boolean(response?.status), performance.now());
+    }
+    if (request.readDeadlineMs) {
+      const isFailed = response.isRouterFailure() && !request.signal?.aborted;
+      const isUnserved = isFailed || response.code === "overloaded" || response.code === "shard_missing";
+      router.recordRead(isUnserved ? request.readDeadlineMs : performance.now() - startMs, request.readDeadlineMs, performance.now());
+    }
     if (!request.signal?.aborted) router.recordResult(!response.isRouterFailure() && response.getHeader("feeddb-ready") !== "false");
     return response;
   }

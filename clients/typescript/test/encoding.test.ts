@@ -44,7 +44,7 @@ test("a value that JSON would change is refused before anything is sent", async 
 });
 
 test("derived op ids equal those of the other clients", () => {
-  const vectors = JSON.parse(readFileSync(process.env.FEEDDB_TEST_OP_IDS ?? "", "utf8")) as { event_time: string; key: string; op_id: string }[];
+  const vectors = JSON.parse(readFileSync(`${String(process.env.FEEDDB_TESTDATA)}/op_ids.json`, "utf8")) as { event_time: string; key: string; op_id: string }[];
   assert.ok(vectors.length > 0);
   for (const vector of vectors) assert.equal(deriveOpId(new Date(vector.event_time), vector.key), vector.op_id);
   assert.match(generateOpId(0x1a2b3c4d5e6f), /^1a2b3c4d-5e6f-7[\da-f]{3}-[89ab][\da-f]{3}-[\da-f]{12}$/);

@@ -24,6 +24,7 @@ type drawnQuery struct {
 // queryAttempt is one query and its outcome. Attempts are pooled for the answer's buffers.
 type queryAttempt struct {
 	drawnQuery
+	isHedge            bool
 	answer             checker.Answer
 	sent, received     time.Time
 	sendErr, answerErr error
@@ -101,7 +102,7 @@ func (t *trial) runQuery(w *worker) {
 	next := &w.request
 	attempt := queryAttempts.Get().(*queryAttempt)
 	defer queryAttempts.Put(attempt)
-	if next.hedged != nil {
+	if attempt.isHedge = next.hedged != nil; attempt.isHedge {
 		attempt.drawnQuery = next.hedged.drawn
 	} else {
 		attempt.drawnQuery = t.drawQuery(w)
@@ -109,6 +110,16 @@ func (t *trial) runQuery(w *worker) {
 	}
 	isCorrect := t.sendAndCheck(w.connection, attempt)
 	t.recordReadLatency(w.endpoint, attempt)
+	if connection, ok := w.connection.(*httpConnection); ok {
+		attempt.outageEnd, attempt.readDelay = connection.getOutageEnd(), connection.getReadDelay(attempt.received)
+		attempt.connecting, attempt.routerSocket = connection.connecting, 0
+		if attempt.query.IsTraced || attempt.received.Sub(next.scheduled) > attempt.query.Deadline {
+			attempt.routerSocket = connection.getSocketWait()
+		}
+	}
+	if len(attempt.answer.Explain) > 0 && !attempt.isHedge {
+		t.offerTrace(next.phase, attempt, attempt.divideLatency(next.scheduled))
+	}
 	switch {
 	case next.hedged == nil || next.hedged.isOutcome(attempt):
 		t.recordOutcome(w, attempt, isCorrect)
@@ -129,16 +140,6 @@ func (t *trial) recordOutcome(w *worker, attempt *queryAttempt, isCorrect bool) 
 		t.samples <- timedSample{t.history.NewSample(&attempt.query, &attempt.answer), attempt.sent, next.phase}
 	}
 	counts := attempt.classifyOutcome(next.scheduled)
-	if connection, ok := w.connection.(*httpConnection); ok {
-		attempt.outageEnd, attempt.readDelay = connection.getOutageEnd(), connection.getReadDelay(attempt.received)
-		attempt.connecting, attempt.routerSocket = connection.connecting, 0
-		if attempt.query.IsTraced || counts.Late > 0 {
-			attempt.routerSocket = connection.getSocketWait()
-		}
-	}
-	if len(attempt.answer.Explain) > 0 {
-		t.offerTrace(next.phase, attempt, attempt.divideLatency(next.scheduled))
-	}
 	next.phase.updateMeasurements(w.sender.recorderIndex, func(m *measurements) {
 		if attempt.answerErr != nil {
 			m.WrongErrors = appendExamples(m.WrongErrors, t.topology.Endpoints[endpoint].Name+": "+attempt.answerErr.Error())
@@ -183,7 +184,9 @@ func (a *queryAttempt) classifyOutcome(scheduled time.Time) QueryCounts {
 func (m *measurements) recordQuery(endpointName string, next *request, attempt *queryAttempt, counts *QueryCounts) {
 	offset, latency, sendDelay := next.scheduled.Sub(next.phase.start), attempt.received.Sub(next.scheduled), attempt.sent.Sub(next.scheduled)
 	m.Queries.addFrom(counts)
-	m.SendDelay.recordDuration(sendDelay)
+	if !attempt.isHedge {
+		m.SendDelay.recordDuration(sendDelay)
+	}
 	if attempt.sendErr == nil || counts.Slow > 0 {
 		// A quick refusal would lower the percentiles.
 		m.QueryLatency.recordDuration(latency)
@@ -207,6 +210,8 @@ func (a *queryAttempt) findLateCause(scheduled time.Time) string {
 	switch limit := a.query.Deadline + deadlineSlack; {
 	case a.outageEnd.Sub(scheduled) > limit, a.received.Sub(a.outageEnd) <= limit:
 		return routerOutageCause
+	case a.isHedge:
+		return "late_at_two_routers"
 	case times.router > limit && times.routerSocket > a.query.Deadline:
 		return "late_in_router_socket"
 	case times.router > limit:

@@ -34,7 +34,7 @@ func TestSpareThreadKeepsTheSchedule(t *testing.T) {
 				stall.Do(func() { time.Sleep(500 * time.Millisecond) })
 			}
 		}}
-		tested := &trial{session: opened, threads: []*sendThread{{loop: eventloop.NewManual()}, {loop: eventloop.NewManual(), takeoverDelay: time.Millisecond}}}
+		tested := &trial{session: opened, clients: newRegionClients(&opened.topology), threads: []*sendThread{{loop: eventloop.NewManual()}, {loop: eventloop.NewManual(), takeoverDelay: time.Millisecond}}}
 		tested.addSenders(tested.threads, kind, []phase{{}})
 		tested.schedules[0].start = tested.beginPhase(phase{}).start
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)

@@ -34,7 +34,7 @@ class Client:
     """A connection to a feeddb cluster. Threads may share it; forked processes may not.
 
     Args:
-        urls: Routers of the nearest region, such as "http://127.0.0.1:7100". Requests rotate over them.
+        urls: Routers of the nearest region, such as "http://127.0.0.1:7100". A slower one gets fewer requests.
         fallback_urls: Routers of other regions, used while none of urls responds or reaches the needed shards.
         token: The bearer token.
         ssl_context: For https; ssl.create_default_context(cafile=...) trusts a cluster's own authority.
@@ -327,8 +327,8 @@ class Client:
         return change.send_until(time.monotonic() + self._retry_timeout_s).get_body()
 
     def _send_read(self, method: str, path: str, body: bytes | None, deadline_ms: int) -> Response:
-        timeout_s = max(deadline_ms, 0) / 1000 + self._read_timeout_margin_s
-        return self._transport.send_with_failover(method, path, body, timeout_s)
+        deadline_s = max(deadline_ms, 1) / 1000
+        return self._transport.send_read(method, path, body, deadline_s, deadline_s + self._read_timeout_margin_s)
 
 
 def _get_write_result(pending_ops: list[PendingOp]) -> WriteResult:

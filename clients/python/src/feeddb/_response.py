@@ -50,6 +50,17 @@ class Response:
             return self.error.code in ("not_ready", "internal")
         return self.error is not None
 
+    def is_answer(self) -> bool:
+        """Report whether it is a read's result, which no other router would improve."""
+        return self.error is None or self._has_code("entity_not_found")
+
+    def is_unserved_read(self) -> bool:
+        """Report whether the router failed or refused a valid read."""
+        return self.is_router_failure() or self._has_code("overloaded", "shard_missing")
+
+    def _has_code(self, *codes: str) -> bool:
+        return isinstance(self.error, ApiError) and self.error.code in codes
+
     def is_region_failure(self) -> bool:
         """Report whether the router could not reach nodes that another region may reach. Overload is excluded."""
         if not isinstance(self.error, ApiError) or self.error.code not in _REGION_FAILURE_CODES:

@@ -1,18 +1,21 @@
 """Persistent HTTP connections to routers, and the order in which routers are tried."""
 
 import http.client
-import selectors
 import ssl
 import threading
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
+from queue import Empty, SimpleQueue
 from urllib.parse import SplitResult, urlsplit
 
+from ._balancer import Balancer
 from ._errors import TransportError
+from ._exchange import Exchange, wait_for_input
 from ._request_id import REQUEST_ID_HEADER, current_request_id
-from ._response import CHANGE_ID_HEADER, Response, is_refusal, read_response
+from ._response import CHANGE_ID_HEADER, Response
 
 PROBE_INTERVAL_S = 1.0  # Between two requests for an unavailable router's /readyz, and their timeout.
 PROBE_PATH = "/readyz"
@@ -24,6 +27,7 @@ IDLE_TIMEOUT_S = 30.0  # Below that of routers and usual proxies, which may clos
 class Router:
     """One URL of the client."""
 
+    index: int
     url: SplitResult
     is_fallback: bool
     next_probe: float | None = None  # In time.monotonic(); None while the router is available.
@@ -34,36 +38,35 @@ class Router:
         return 2 if self.next_probe is not None else int(self.is_fallback)
 
 
-def _parse_routers(urls: str | Sequence[str], is_fallback: bool) -> list[Router]:
-    routers = []
+@dataclass(slots=True)
+class _Attempt:
+    router: Router
+    exchange: Exchange
+    start: float
+    close_count: int  # That of the Transport at the start.
+    read_deadline_s: float = 0.0  # 0 unless it is a query or an entity read.
+
+
+def _add_routers(routers: list[Router], urls: str | Sequence[str], is_fallback: bool) -> None:
     for url in [urls] if isinstance(urls, str) else urls:
         parsed = urlsplit(url.rstrip("/"))
         if parsed.scheme not in ("http", "https") or not parsed.hostname or parsed.port == 0:
             raise ValueError(f"router URL {url!r} is invalid; expected http://HOST:PORT or https://HOST:PORT")
-        routers.append(Router(parsed, is_fallback))
-    return routers
+        routers.append(Router(len(routers), parsed, is_fallback))
 
 
-def _is_closed(connection: http.client.HTTPConnection) -> bool:
-    """Report whether the router has closed an idle connection, which makes its socket readable."""
-    if connection.sock is None:
-        return True
-    with selectors.DefaultSelector() as selector:
-        selector.register(connection.sock, selectors.EVENT_READ)
-        return bool(selector.select(0))
+def _receive_in_background(receive: Callable[[], Response], results: SimpleQueue[Response]) -> None:
+    def run_attempt() -> None:
+        try:
+            results.put(receive())
+        except Exception as cause:  # Such as an invalid header. The caller waits for a result.
+            results.put(Response({}, TransportError(f"{type(cause).__name__}: {cause}", False)))
 
-
-def _send_request(
-    connection: http.client.HTTPConnection, method: str, path: str, body: bytes | None, headers: dict[str, str]
-) -> http.client.HTTPResponse:
-    # A proxy may refuse a body and close the connection before all of it is sent. Its response can still be read.
-    with suppress(ConnectionError, ssl.SSLEOFError):
-        connection.request(method, path, body, headers)
-    return connection.getresponse()
+    threading.Thread(target=run_attempt, daemon=True).start()
 
 
 class Transport:
-    """Sends requests to the most preferred routers in rotation. It never excludes a router."""
+    """Sends requests to the most preferred routers, and fewer to the slower ones. It never excludes a router."""
 
     def __init__(
         self,
@@ -74,19 +77,23 @@ class Transport:
     ) -> None:
         if not urls:
             raise ValueError("urls is empty; expected at least one router URL")
-        self._routers = _parse_routers(urls, is_fallback=False) + _parse_routers(fallback_urls, is_fallback=True)
+        self._routers: list[Router] = []
+        _add_routers(self._routers, urls, is_fallback=False)
+        _add_routers(self._routers, fallback_urls, is_fallback=True)
         self._headers = {"Content-Type": "application/json"}
         if token:
             self._headers["Authorization"] = f"Bearer {token.strip()}"
         if ssl_context is None and any(router.url.scheme == "https" for router in self._routers):
             ssl_context = ssl.create_default_context()  # Otherwise each connection loads the system's authorities.
         self._ssl_context = ssl_context
-        self._lock = threading.Lock()  # Guards _rotations, and next_probe and idle_connections of each router.
-        self._rotations = [0, 0, 0]  # By rank.
+        self._lock = threading.Lock()  # Guards _close_count, and next_probe and idle_connections of each router.
+        self._close_count = 0
+        self._balancer = Balancer(len(self._routers))
 
     def close(self) -> None:
         """Close the idle connections."""
         with self._lock:
+            self._close_count += 1
             for router in self._routers:
                 while router.idle_connections:
                     router.idle_connections.pop()[1].close()
@@ -95,14 +102,54 @@ class Transport:
         """Send an idempotent request to one router after another until one responds and reaches the needed nodes."""
         return self.attempt_with_failover(lambda router: self.send_to(router, method, path, body, timeout_s))
 
+    def send_read(self, method: str, path: str, body: bytes | None, deadline_s: float, timeout_s: float) -> Response:
+        """Do what send_with_failover does, and hedge the first attempt."""
+
+        def begin_read(router: Router) -> _Attempt:
+            attempt = self._begin_attempt(router, method, path, body, timeout_s, {})
+            attempt.read_deadline_s = deadline_s
+            return attempt
+
+        attempted = [self.select_router(())]
+        response = self._send_with_hedge(begin_read, attempted)
+        return self._fail_over(lambda router: self._finish_attempt(begin_read(router)), attempted, response)
+
+    def _send_with_hedge(self, begin_read: Callable[[Router], _Attempt], attempted: list[Router]) -> Response:
+        """Send a read to attempted[0] and, if its answer is overdue, to a router that is added to attempted."""
+        first = begin_read(attempted[0])
+        alternatives = [router.index for router in self._routers if router not in attempted and not router.get_rank()]
+        if not alternatives:
+            return self._finish_attempt(first)
+        delay_s = self._balancer.plan_hedge(alternatives, first.read_deadline_s, first.start)
+        try:
+            has_input = first.exchange.send_and_wait(delay_s)  # A usual read starts no thread.
+        except BaseException:
+            self._balancer.end_request(first.router.index, False, time.monotonic())
+            raise
+        if has_input:
+            return self._finish_attempt(first)
+        results: SimpleQueue[Response] = SimpleQueue()
+        _receive_in_background(partial(self._finish_attempt, first), results)
+        with suppress(Empty):
+            return results.get(timeout=max(0, first.start + delay_s - time.monotonic()))
+        if (index := self._balancer.select_hedge(alternatives, time.monotonic())) is None:
+            return results.get()
+        attempted.append(self._routers[index])
+        _receive_in_background(partial(self._finish_attempt, begin_read(attempted[-1])), results)
+        response = results.get()
+        if not response.is_answer() and not (second := results.get()).is_router_failure():
+            return second
+        return response
+
     def attempt_with_failover(self, send: Callable[[Router], Response]) -> Response:
         """Call send with the routers that send_with_failover would try."""
-        attempted: list[Router] = []
-        while True:
+        attempted = [self.select_router(())]
+        return self._fail_over(send, attempted, send(attempted[0]))
+
+    def _fail_over(self, send: Callable[[Router], Response], attempted: list[Router], response: Response) -> Response:
+        while response.is_router_failure() and len(attempted) < len(self._routers):
             attempted.append(self.select_router(attempted))
             response = send(attempted[-1])
-            if not response.is_router_failure() or len(attempted) == len(self._routers):
-                break
         while response.is_region_failure() and (router := self.select_alternative(attempted)):
             attempted.append(router)
             alternative = send(router)
@@ -132,13 +179,11 @@ class Transport:
             return self._select_among(remote or usable) if usable else None
 
     def _select_among(self, routers: list[Router]) -> Router:
-        """Rotate over the most preferred of routers. The caller holds _lock."""
+        """Return one of the most preferred of routers. The caller holds _lock."""
         self._start_due_probes()
         best_rank = min(router.get_rank() for router in routers)
-        candidates = [router for router in routers if router.get_rank() == best_rank]
-        selected = candidates[self._rotations[best_rank] % len(candidates)]
-        self._rotations[best_rank] += 1
-        return selected
+        candidates = [router.index for router in routers if router.get_rank() == best_rank]
+        return self._routers[self._balancer.select_router(candidates, time.monotonic())]
 
     def _start_due_probes(self) -> None:
         """Request /readyz of unavailable routers on other threads. The caller holds _lock."""
@@ -159,43 +204,49 @@ class Transport:
         expiry_ms: int = 0,
         change_id: str = "",
     ) -> Response:
-        """Make one attempt, and record whether router was available. An expiry_ms of 0 stands for none."""
-        connection = self._acquire_connection(router, min(timeout_s, CONNECT_TIMEOUT_S))
-        was_sent, status = False, 0
-        headers = {**self._headers, "Feeddb-Expires": str(expiry_ms)} if expiry_ms else self._headers
+        """Make one attempt. An expiry_ms of 0 stands for none."""
+        headers = {"Feeddb-Expires": str(expiry_ms)} if expiry_ms else {}
         if change_id:
-            headers = {**headers, CHANGE_ID_HEADER: change_id}
+            headers[CHANGE_ID_HEADER] = change_id
+        return self._finish_attempt(self._begin_attempt(router, method, path, body, timeout_s, headers))
+
+    def _begin_attempt(
+        self, router: Router, method: str, path: str, body: bytes | None, timeout_s: float, headers: dict[str, str]
+    ) -> _Attempt:
+        headers = {**self._headers, **headers}
         if request_id := current_request_id.get():
-            headers = {**headers, REQUEST_ID_HEADER: request_id}
+            headers[REQUEST_ID_HEADER] = request_id
+        connection = self._acquire_connection(router, min(timeout_s, CONNECT_TIMEOUT_S))
+        exchange = Exchange(router.url, connection, method, path, body, headers, timeout_s)
+        attempt = _Attempt(router, exchange, time.monotonic(), self._close_count)
+        self._balancer.begin_request(router.index, attempt.start)
+        return attempt
+
+    def _finish_attempt(self, attempt: _Attempt) -> Response:
+        """Return the response, and record whether the router was available, and how fast."""
+        router, connection, response = attempt.router, attempt.exchange.connection, Response({})
         try:
-            if connection.sock is None:
-                connection.connect()
-            connection.sock.settimeout(timeout_s)
-            was_sent = True
-            http_response = _send_request(connection, method, router.url.path + path, body, headers)
-            status = http_response.status
-            response = read_response(http_response)
-        except (OSError, http.client.HTTPException) as cause:
-            connection.close()
-            error = TransportError(
-                f"{method} {router.url.geturl()}{path}: {cause}", was_sent and not is_refusal(status)
-            )
-            error.__cause__ = cause
-            response = Response({}, error, status=status)
+            response = attempt.exchange.receive()
+        finally:
+            now = time.monotonic()
+            self._balancer.end_request(router.index, response.status != 0, now)
+        if attempt.read_deadline_s:
+            latency_s = attempt.read_deadline_s if response.is_unserved_read() else now - attempt.start
+            self._balancer.record_read(router.index, latency_s, attempt.read_deadline_s, now)
         is_available = not (response.is_router_failure() or response.is_unready)
         with self._lock:
-            router.next_probe = None if is_available else time.monotonic() + PROBE_INTERVAL_S
-            if path == PROBE_PATH:
-                connection.close()  # A probe can finish after close().
+            router.next_probe = None if is_available else now + PROBE_INTERVAL_S
+            if attempt.exchange.path == PROBE_PATH or attempt.close_count != self._close_count:
+                connection.close()  # A probe, or the slower attempt of a read, can finish after close().
             elif connection.sock is not None:
-                router.idle_connections.append((time.monotonic() + IDLE_TIMEOUT_S, connection))
+                router.idle_connections.append((now + IDLE_TIMEOUT_S, connection))
         return response
 
     def _acquire_connection(self, router: Router, connect_timeout_s: float) -> http.client.HTTPConnection:
         with self._lock:
             while router.idle_connections:
                 expiry, connection = router.idle_connections.pop()
-                if time.monotonic() < expiry and not _is_closed(connection):
+                if time.monotonic() < expiry and not wait_for_input(connection, 0):  # Input means that it is closed.
                     return connection
                 connection.close()
         if router.url.scheme == "https":

@@ -1,0 +1,93 @@
+"""Tests of the choice of routers, and of hedged reads against fake routers."""
+
+import json
+import threading
+import unittest
+from collections import Counter
+from collections.abc import Callable
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+from test_failures import COMPLETE_ANSWER, create_error
+
+import feeddb
+from feeddb._balancer import Balancer
+
+CASES_PATH = Path(__file__).resolve().parents[3] / "client" / "testdata" / "router_choice.json"
+
+
+class BalancerTest(unittest.TestCase):
+    def start_router(self, respond: Callable[[], tuple[int, object]]) -> str:
+        class Handler(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+            disable_nagle_algorithm = True
+
+            def do_POST(self) -> None:
+                self.rfile.read(int(self.headers["Content-Length"]))
+                status, body = respond()
+                self.send_response_only(status)
+                self.send_header("Content-Length", str(len(text := json.dumps(body).encode())))
+                self.end_headers()
+                self.wfile.write(text)
+
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        threading.Thread(target=server.serve_forever, args=(0.005,)).start()
+        self.addCleanup(server.shutdown)
+        return f"http://127.0.0.1:{server.server_port}"
+
+    def test_shared_cases(self) -> None:
+        for case in json.loads(CASES_PATH.read_text()):
+            indexes = range(len(case["latencies_ms"]))
+            balancer = Balancer(len(indexes))
+            for index in indexes:
+                balancer.record_read(index, case["latencies_ms"][index] / 1000, 0.05, 0)
+                if case["silent_ms"][index]:
+                    balancer.begin_request(index, -case["silent_ms"][index] / 1000)
+            counts = Counter(balancer.select_router(indexes, 0) for _ in range(600))
+            self.assertEqual([counts[index] for index in indexes], case["expected_counts"], case["name"])
+            self.assertAlmostEqual(1000 * balancer.plan_hedge(indexes[1:], 0.05, 0), case["expected_hedge_delay_ms"])
+
+    def test_hedges_stay_within_the_budget(self) -> None:
+        balancer, hedge_count = Balancer(2), 0
+        for _ in range(10_000):
+            balancer.plan_hedge([1], 0.05, 0)
+            hedge_count += balancer.select_hedge([1], 0) is not None
+        self.assertEqual(hedge_count, 401)
+
+    def check_hedge_of_a_stalled_read(self, earlier_read_count: int) -> None:
+        is_running, stalls = threading.Event(), threading.Semaphore(0)
+
+        def respond() -> tuple[int, object]:
+            if stalls.acquire(blocking=False):
+                is_running.wait()
+                return 200, {**COMPLETE_ANSWER, "took_ms": 2.0}
+            return 200, COMPLETE_ANSWER
+
+        urls = [self.start_router(respond), self.start_router(respond)]
+        self.addCleanup(is_running.set)
+        client = self.enterContext(feeddb.Client(urls, read_timeout_margin_s=3600))
+        for _ in range(earlier_read_count):
+            client.query("videos", deadline_ms=60_000)
+        stalls.release()
+        self.assertEqual(client.query("videos").took_ms, 1.0)
+
+    def test_read_on_a_new_connection_is_hedged(self) -> None:
+        self.check_hedge_of_a_stalled_read(0)
+
+    def test_read_on_an_open_connection_is_hedged(self) -> None:
+        self.check_hedge_of_a_stalled_read(10)
+
+    def test_refused_hedge_does_not_replace_the_answer(self) -> None:
+        is_refused = threading.Event()
+
+        def answer_late() -> tuple[int, object]:
+            is_refused.wait()
+            return 200, COMPLETE_ANSWER
+
+        def refuse_read() -> tuple[int, object]:
+            threading.Timer(0.02, is_refused.set).start()
+            return 429, create_error("overloaded")
+
+        urls = [self.start_router(answer_late), self.start_router(refuse_read)]
+        with feeddb.Client(urls, read_timeout_margin_s=3600) as client:
+            self.assertEqual(client.query("videos").hits, [])
