@@ -9,5 +9,7 @@ type DecayedValue struct {
 	At time.Time `json:"at,omitzero"`
 }
 
-// HasIncrement reports whether the op increments a counter, and so requires an OpID.
-func (o *Op) HasIncrement() bool { return len(o.Increment)+len(o.IncrementDecayed) > 0 }
+// HasIncrement reports whether the op increments a counter or weights, and so requires an OpID.
+func (o *Op) HasIncrement() bool {
+	return len(o.Increment)+len(o.IncrementDecayed)+len(o.IncrementWeights) > 0
+}

@@ -24,7 +24,7 @@ const (
 	MaxTimeFieldAhead = 24 * time.Hour
 
 	MaxEntityBytes    = 16 << 20 // The keyword, keywords, text and json values of one entity together.
-	MaxEntitySetBytes = 64 << 20 // The sets of one entity together, as they are stored.
+	MaxEntitySetBytes = 64 << 20 // The sets and weights of one entity together, as they are stored.
 
 	MaxLimit           = 1000
 	MaxDeadline        = 60 * time.Second

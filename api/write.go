@@ -27,7 +27,7 @@ type Op struct {
 	ID         string `json:"id"`
 	// OpID is a UUIDv7. Copies of an op with the same OpID and content take effect once. Increment requires it.
 	OpID string `json:"op_id,omitzero"`
-	// Set assigns registers and the totals of counters. A nil value clears one.
+	// Set assigns registers, the totals of counters and the maps of weights fields. A nil value clears one.
 	Set map[string]any `json:"set,omitzero"`
 	// Initial assigns the values that counters' increments are added to.
 	Initial map[string]int64 `json:"initial,omitempty"`
@@ -36,6 +36,10 @@ type Op struct {
 	Increment      map[string]int64        `json:"increment,omitempty"`
 	// IncrementDecayed is Increment for decayed counters, from a past time. {Value: -1, At: likedAt} withdraws what is left of a like.
 	IncrementDecayed map[string]DecayedValue `json:"increment_decayed,omitempty"`
+	// IncrementWeights adds to keys of weights fields.
+	IncrementWeights map[string]map[string]float64 `json:"increment_weights,omitempty"`
+	// InitialWeights is Initial for weights fields.
+	InitialWeights map[string]Weights `json:"initial_weights,omitempty"`
 	// Add and Remove change the elements of sets.
 	Add    map[string][]string `json:"add,omitempty"`
 	Remove map[string][]string `json:"remove,omitempty"`

@@ -68,6 +68,14 @@ func NewSetDigester(asOf int64) *SetDigester {
 	return &SetDigester{Validity: UnboundedInterval(), asOf: asOf}
 }
 
+// AddField adds the terms of the record of a field with the given definition.
+func (d *SetDigester) AddField(entity KeyHash, field schema.FieldID, set Set, definition *schema.Field) error {
+	if definition.Type == schema.TypeWeights {
+		return d.addWeights(entity, field, set, definition.HalfLife)
+	}
+	return d.AddSet(entity, field, set, definition.TTL)
+}
+
 // AddSet adds the hash of the values of a set's present elements. It takes their order on trust,
 // since checking it would cost a hash for each.
 func (d *SetDigester) AddSet(entity KeyHash, field schema.FieldID, set Set, ttl time.Duration) error {

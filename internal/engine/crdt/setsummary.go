@@ -7,7 +7,9 @@ import (
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/model/weights"
 )
 
 // Summary is what queries need of a set at one time.
@@ -60,4 +62,15 @@ func (s Set) SummarizeForQueries(hasher *shard.Hasher, buffer []byte, ttl time.D
 	}
 	summary.Keys = sorter.AppendSorted(summary.Keys)
 	return summary, nil
+}
+
+// SummarizeField is SummarizeForQueries for the record of a set or a weights field. The Keys of the latter are a weights.List.
+func (s Set) SummarizeField(hasher *shard.Hasher, buffer []byte, field *schema.Field, asOf int64) (Summary, error) {
+	if field.Type != schema.TypeWeights {
+		return s.SummarizeForQueries(hasher, buffer, field.TTL, asOf)
+	}
+	reader := AcquireWeightsReader()
+	defer reader.Release()
+	entries, err := reader.ReadMap(s, field.HalfLife)
+	return Summary{Keys: weights.AppendAmountList(buffer[:0], hasher, entries), Validity: UnboundedInterval()}, err
 }

@@ -152,8 +152,8 @@ func (s *State) findEntity(collection schema.CollectionID, id []byte) *entitySta
 	return cmp.Or(s.entities[string(AppendKey(nil, collection, id))], &entityState{})
 }
 
-func findTTL(catalog *schema.Catalog, key string, field schema.FieldID) time.Duration {
-	return catalog.Collection(schema.CollectionID(key[0])).Fields[field].TTL
+func findField(catalog *schema.Catalog, key string, field schema.FieldID) *schema.Field {
+	return &catalog.Collection(schema.CollectionID(key[0])).Fields[field]
 }
 
 // Digest returns the digest of the shard as of a time.
@@ -166,7 +166,7 @@ func (s *State) Digest(catalog *schema.Catalog, asOf time.Time) [16]byte {
 		digest = digest.Add(keyHash.DigestEntity(&entity.Entity))
 		written.RecordChange(schema.CollectionID(key[0]), keyHash, false, entity.Written)
 		for field, set := range entity.sets {
-			assertNoError(sets.AddSet(keyHash, field, set, findTTL(catalog, key, field)))
+			assertNoError(sets.AddField(keyHash, field, set, findField(catalog, key, field)))
 		}
 	}
 	return written.SubtractFrom(digest, catalog).Add(sets.Sum).Bytes()
@@ -179,7 +179,7 @@ func (s *State) Reclaim(catalog *schema.Catalog, horizon time.Time) {
 	s.identities.DropBefore(identity.BucketAt(horizon))
 	for key, entity := range s.entities {
 		for field, set := range entity.sets {
-			remaining, _, err := set.Reclaim(nil, findTTL(catalog, key, field), horizon.UnixMilli(), horizon.UnixMilli())
+			remaining, _, err := set.ReclaimField(nil, findField(catalog, key, field), horizon.UnixMilli(), horizon.UnixMilli())
 			assertNoError(err)
 			entity.sets[field] = remaining
 		}

@@ -21,7 +21,7 @@ func (s *State) FreeExpired(catalog *schema.Catalog, horizon, now time.Time, age
 		}
 		clearing := expiry.BeginClearing(id, &entity.Entity)
 		for field := range expiry.Collection.Fields {
-			if expiry.Collection.Fields[field].Type == schema.TypeSet {
+			if expiry.Collection.Fields[field].Type.HasSetRecord() {
 				assertNoError(clearing.AddSet(schema.FieldID(field), entity.sets[schema.FieldID(field)]))
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/model/weights"
 )
 
 // maxSmallOpBytes is the size of the largest op that is admitted without a look at its entity while resources last.
@@ -144,6 +145,12 @@ func (a *Assessment) assessOp(s *Store, payload []byte) (impact Impact) {
 	entity := crdt.ComputeSeededHash(target.key)
 	// A remove is stored until it is reclaimed, so removes have a limit too.
 	size := s.setSizes.getSizes(entity)
+	if size.storedBytes < maxStoredSetBytes && len(payload) <= maxSmallOpBytes && onlySetsWeights(&a.op) {
+		if adds && size.countedBytes > 0 {
+			a.sampled = append(a.sampled, target)
+		}
+		adds = false // It frees the map, so it is the way back below the limit.
+	}
 	exceedsLimit := adds && size.countedBytes >= api.MaxEntitySetBytes || removes && size.countedBytes >= api.MaxEntitySetBytes*3/2
 	isTooLarge := exceedsLimit || (adds || removes) && size.storedBytes >= maxStoredSetBytes
 	if isTooLarge && (adds || !size.filters.removesPresentElements(&a.op)) {
@@ -153,6 +160,14 @@ func (a *Assessment) assessOp(s *Store, payload []byte) (impact Impact) {
 		impact.ExceedsLimit = !a.reserveRegisters(&s.reservations, entity, sizes[:len(target.Fields)], isLarge || addedBytes < -maxSmallOpBytes)
 	}
 	return impact
+}
+
+// onlySetsWeights reports whether every add of op is a set of a weights field.
+func onlySetsWeights(op *operation.Op) bool {
+	return !slices.ContainsFunc(op.Changes, func(change operation.Change) bool {
+		isSet := change.WritesWeights() && weights.Write(change.Bytes).Kind() == weights.KindSet
+		return change.Kind == operation.KindAdd && !isSet
+	})
 }
 
 // measureValue returns the size of a value's body, or 0 if that is fixed.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
-	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
 // The hidden versions of a busy register go to keyspaceArchive, where nothing merges them, so their number costs no memory.
@@ -45,7 +44,7 @@ func (w *setWriter) archiveVersions(key []byte, operand crdt.Set) (remaining crd
 		return operand, nil
 	}
 	_, id, field, err := store.collections.Load().parseSetSuffix(key[keyPrefixSize:])
-	if err != nil || id != 0 && field.Type == schema.TypeSet { // Field 0 also has the versions of the deleted mark.
+	if err != nil || id != 0 && field.Type.HasSetRecord() { // Field 0 also has the versions of the deleted mark.
 		return operand, err
 	}
 	remaining, changes, err := operand.SplitRegisterVersions(w.yielder.Advance)

@@ -87,7 +87,7 @@ func newDigestVisitor(known *collections, digester *crdt.SetDigester) func(suffi
 		if err != nil {
 			return err
 		}
-		return digester.AddSet(crdt.HashKey(entityKey), id, set, field.TTL)
+		return digester.AddField(crdt.HashKey(entityKey), id, set, field)
 	}
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // AppendEntity appends the fields of an entity as a JSON object, and then query.DeletedMember if it is deleted. Sets are sorted arrays.
-// Counters and sets are always present; a register is absent until it is set and after a null.
+// Counters, sets and weights are always present; a register is absent until it is set and after a null.
 // While it reads long sets it calls yield, if that is not nil, and returns the first error of that.
 func (s *Store) AppendEntity(buffer []byte, read *query.EntityRead, yield func() error) (fieldsJSON []byte, found bool, err error) {
 	if err := s.beginCall(); err != nil {
@@ -140,15 +141,22 @@ func appendSetFields(object *jsonObject, target *entityReference, scan *setScan,
 		id := suffix[len(suffix)-1]
 		isVisited[id] = true
 		object.appendName(target.Fields[id].Name)
-		return object.appendSet(set, target.Fields[id].TTL, now)
+		return object.appendSetRecord(set, &target.Fields[id], now)
 	})
 	for _, id := range scan.fields {
 		if !isVisited[id] {
 			object.appendName(target.Fields[id].Name)
-			object.text = append(object.text, "[]"...)
+			err = cmp.Or(err, object.appendSetRecord(nil, &target.Fields[id], now))
 		}
 	}
 	return err
+}
+
+func (o *jsonObject) appendSetRecord(set crdt.Set, field *schema.Field, now int64) error {
+	if field.Type == schema.TypeWeights {
+		return o.appendWeights(set, field.HalfLife, now, false)
+	}
+	return o.appendSet(set, field.TTL, now)
 }
 
 // growForElement reserves capacity for value as a JSON string, so that append does not copy a large text in one step.

@@ -191,6 +191,14 @@ func closeSetScans(scans []*setScan) (err error) {
 // finishLine appends the sets, closes their scans, and ends the line unless the page ends within a set.
 func (p *exportPage) finishLine(sets exportedSets) error {
 	for scanIndex, field := range sets.fields {
+		if p.Fields[field].Type == schema.TypeWeights {
+			hasKeys, err := p.appendWeights(&p.Fields[field], sets.scans[scanIndex])
+			if err != nil {
+				return errors.Join(err, closeSetScans(sets.scans[scanIndex+1:]))
+			}
+			sets.needsVisibleKey = sets.needsVisibleKey && !hasKeys
+			continue
+		}
 		var lastElement *crdt.Element
 		if p.position.IsInSet {
 			lastElement = &crdt.Element{Fingerprint: shard.Fingerprint(p.position.Element), Value: p.position.Element}

@@ -12,6 +12,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/weights"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
@@ -151,6 +152,9 @@ func (w *newerWriteSearch) mayConflictInSet(field schema.FieldID) bool {
 	hasChange := func(kind operation.Kind) bool {
 		return slices.ContainsFunc(w.op.Changes, func(change operation.Change) bool { return change.Field == field && change.Kind == kind })
 	}
+	if w.target.Fields[field].Type == schema.TypeWeights { // An increment overwrites nothing.
+		return slices.ContainsFunc(w.op.ListWeightsWrites(field), func(write weights.Write) bool { return !write.IsAdditive() })
+	}
 	latestRemove := w.shard.store.removeTimes.getBound(w.target.hash, field, w.shard.store.options.Now())
 	return hasChange(operation.KindRemove) || hasChange(operation.KindAdd) && (w.op.EncodedSets != nil || latestRemove.UnixMilli() > w.op.Identity.UnixMilli())
 }
@@ -168,6 +172,10 @@ func (w *newerWriteSearch) searchSet(suffix []byte, set crdt.Set) error {
 	}
 	cursor := set.NewCursor()
 	for !w.isFound && cursor.Next() {
+		if weights.IsWrite(cursor.Value) {
+			w.checkStamp(cursor.Stamp)
+			continue
+		}
 		position, isChanged := w.findChange(schema.FieldID(suffix[len(suffix)-1]), cursor.Value)
 		if isChanged && cursor.Removed != (w.op.Changes[position].Kind == operation.KindRemove) {
 			w.checkStamp(cursor.Stamp)

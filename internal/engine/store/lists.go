@@ -15,7 +15,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
-// ReadLists appends, for each of fields, the query keys of the elements of that set of an entity.
+// ReadLists appends, for each of fields, the query keys of the elements of that set of an entity, or the weights.List of that weights field.
 // It reuses the memory of the lists beyond len(lists). A deleted entity keeps its lists, and one that is unknown,
 // expired or purged gives query.ErrViewerNotFound. Only the lists of found entities are cached. It calls beforeLoad if the lists are not cached.
 func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error) {
@@ -124,6 +124,9 @@ func (l *listLoad) readSummaries(memory *[]byte, now int64) error {
 	*memory = (*memory)[:0]
 	if l.hasHashedSets && l.shard.store.setSizes.getSize(crdt.ComputeSeededHash(l.target.key)) == 0 {
 		err = scan.visitHashedSets(l.shard.id, &l.target, func(field schema.FieldID, set crdt.HashedSet) bool {
+			if l.target.Fields[field].Type == schema.TypeWeights {
+				return false
+			}
 			summary, isDecided := set.SummarizeForQueries((*memory)[len(*memory):], l.target.Fields[field].TTL, now)
 			if isDecided {
 				l.recordSummary(memory, field, summary)
@@ -137,7 +140,7 @@ func (l *listLoad) readSummaries(memory *[]byte, now int64) error {
 		l.shard.store.metrics.listSetReadCount.Add(1)
 		err = scan.visitSets(func(suffix []byte, set crdt.Set) error {
 			field := schema.FieldID(suffix[len(suffix)-1])
-			summary, err := set.SummarizeForQueries(l.target.index.Hasher(), (*memory)[len(*memory):], l.target.Fields[field].TTL, now)
+			summary, err := set.SummarizeField(l.target.index.Hasher(), (*memory)[len(*memory):], &l.target.Fields[field], now)
 			l.recordSummary(memory, field, summary)
 			return err
 		})

@@ -24,7 +24,7 @@ func (s *shardState) preloadLists(target collection, entityKey []byte, summaries
 	}
 	var sets []listcache.Set
 	for id, field := range target.Fields {
-		if field.Type != schema.TypeSet {
+		if !field.Type.HasSetRecord() {
 			continue
 		}
 		summary, isStored := summaries[schema.FieldID(id)]
@@ -69,7 +69,7 @@ func (s *shardState) preloadCollection(known *collections, target collection) er
 		if !bytes.HasPrefix(key, bounds.LowerBound) || !bytes.Equal(nextKey, entityKey) && !finishEntity() {
 			return errStopScan
 		}
-		summary, err = crdt.Set(value).SummarizeForQueries(target.index.Hasher(), summary.Keys, field.TTL, now)
+		summary, err = crdt.Set(value).SummarizeField(target.index.Hasher(), summary.Keys, field, now)
 		entityKey, summaries[id] = append(entityKey[:0], nextKey...), summary.Clone()
 		return err
 	})

@@ -189,7 +189,7 @@ func (p *sweep) reclaimSet(writer *setWriter, key, value []byte) error {
 	if err != nil {
 		return p.store.recordFailure(err)
 	}
-	remaining, droppedCount, err := crdt.Set(value).Reclaim(p.setMemory, field.TTL, p.saved.horizon, computeExpiredBy(p.saved.horizon))
+	remaining, droppedCount, err := crdt.Set(value).ReclaimField(p.setMemory, field, p.saved.horizon, computeExpiredBy(p.saved.horizon))
 	p.setMemory = remaining
 	switch {
 	case err != nil:

@@ -128,7 +128,7 @@ func (s *setSizes) beginRead(entity crdt.SeededHash) (endRead func(), err error)
 
 func (c collection) listSetFields() (fields []schema.FieldID) {
 	for id := range c.Fields {
-		if c.Fields[id].Type == schema.TypeSet {
+		if c.Fields[id].Type.HasSetRecord() {
 			fields = append(fields, schema.FieldID(id))
 		}
 	}

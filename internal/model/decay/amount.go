@@ -67,6 +67,13 @@ func (a Amount) Add(other Amount) Amount {
 	return newAmount(sum.significand, sum.exponent)
 }
 
+// Divide returns the ratio of the values of two amounts, which is the same at every time. divisor is not 0.
+func (a Amount) Divide(divisor Amount) float64 {
+	significand, exponent := a.Split()
+	divisorSignificand, divisorExponent := divisor.Split()
+	return scale(significand/divisorSignificand, exponent-divisorExponent)
+}
+
 // scale returns value * 2^exponent.
 func scale(value float64, exponent int64) float64 {
 	return math.Ldexp(value, int(min(max(exponent, math.MinInt16), math.MaxInt16)))

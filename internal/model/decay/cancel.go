@@ -17,3 +17,10 @@ func (s Sum) MayTruncate(minimum Amount) bool {
 	lowest.Add(minimum)
 	return s.topPosition > lowest.topPosition
 }
+
+// ComputeAnchor returns the cancelled sum whose Merge limits the precision of another to that of a value of 1 at the factor's time.
+func (f Factor) ComputeAnchor() Sum {
+	var sum Sum
+	sum.Add(f.ToAmount(1))
+	return Sum{topPosition: sum.topPosition}
+}

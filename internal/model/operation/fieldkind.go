@@ -6,9 +6,9 @@ import "github.com/feeddb/feeddb/internal/model/schema"
 func (k Kind) AppliesTo(field *schema.Field) bool {
 	switch k {
 	case KindSet:
-		return field.Type != schema.TypeCounter && field.Type != schema.TypeSet
+		return field.Type != schema.TypeCounter && !field.Type.HasSetRecord()
 	case KindAdd, KindRemove:
-		return field.Type == schema.TypeSet
+		return field.Type.HasSetRecord()
 	case KindIncrement:
 		return field.Type == schema.TypeCounter && !field.IsDecayed()
 	case KindDecayedIncrement, KindDecayedSum:

@@ -31,7 +31,7 @@ const (
 	KindSet       Kind = iota // Bytes is a schema.Value; an empty one clears the register.
 	KindInitial               // Integer is the counter's initial value.
 	KindIncrement             // Integer is the amount.
-	KindAdd                   // Bytes is one set element.
+	KindAdd                   // Bytes is one set element, or a weights.Write.
 	KindRemove                // Bytes is one set element.
 	// KindSetCounter has the counter's total as its Integer, which the origin replaces with the initial value that gives it.
 	KindSetCounter
@@ -108,9 +108,9 @@ func (o *Op) HasChange(kind Kind) bool {
 	return false
 }
 
-// HasIncrement reports whether the op adds to a counter.
+// HasIncrement reports whether the op adds to a counter or to weights.
 func (o *Op) HasIncrement() bool {
-	return o.HasChange(KindIncrement) || o.HasChange(KindDecayedIncrement)
+	return o.HasChange(KindIncrement) || o.HasChange(KindDecayedIncrement) || o.incrementsWeights()
 }
 
 // Commutes reports whether the op only increments, so that its stamp does not matter.

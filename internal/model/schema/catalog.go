@@ -36,9 +36,13 @@ const (
 	TypeBoolean
 	TypeTimestamp
 	TypeJSON
+	TypeWeights
 )
 
-var typeNames = []string{"counter", "set", "keyword", "keywords", "text", "number", "boolean", "timestamp", "json"}
+var typeNames = []string{"counter", "set", "keyword", "keywords", "text", "number", "boolean", "timestamp", "json", "weights"}
+
+// HasSetRecord reports whether a field of this type is stored as a set, on disk only, and so is in no index or hit.
+func (t Type) HasSetRecord() bool { return t == TypeSet || t == TypeWeights }
 
 func (t Type) String() string { return typeNames[t] }
 
@@ -48,7 +52,7 @@ type Field struct {
 	Name string        `json:"name"`
 	Type Type          `json:"type"`
 	TTL  time.Duration `json:"ttl_ns,omitempty"` // Sets only; 0 means no expiry.
-	// HalfLife is positive for a decayed counter, whose totals and initial values are each a decay.Amount.
+	// HalfLife is positive for a weights field, and for a decayed counter, whose totals and initial values are each a decay.Amount.
 	HalfLife time.Duration `json:"half_life_ns,omitempty"`
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // IsDecayed reports whether the field is a decayed counter.
-func (f *Field) IsDecayed() bool { return f.HalfLife > 0 }
+func (f *Field) IsDecayed() bool { return f.HalfLife > 0 && f.Type == TypeCounter }
 
 // AppendValueJSON appends a value of the field that is not absent, as it reads at unixMillis.
 func (f *Field) AppendValueJSON(buffer []byte, value Value, unixMillis int64) []byte {

@@ -42,7 +42,20 @@ func (c *Catalog) Evolve(name string, definition api.Schema, ifVersion *uint64) 
 	if err != nil {
 		return nil, err
 	}
+	if err := c.checkFieldTypes(next); err != nil {
+		return nil, err
+	}
 	return c.replaceCollection(next), nil
+}
+
+// checkFieldTypes refuses the fields that a node of the cluster may be unable to store.
+func (c *Catalog) checkFieldTypes(next *Collection) error {
+	for _, field := range next.Fields {
+		if field.Type == TypeWeights && !c.HasOpFormat4() {
+			return newSchemaError("fields.%s.type is %q, which needs version 0.4.0 on every node; finish the upgrade first", field.Name, field.Type)
+		}
+	}
+	return nil
 }
 
 func (c *Collection) checkVersion(ifVersion *uint64) error {
@@ -101,7 +114,7 @@ func (c *Collection) addFields(definitions map[string]api.Field) error {
 		case c.Fields[id].TTL != field.TTL:
 			return api.Errorf(api.CodeSchemaConflict, "fields.%s.ttl cannot change from %q to %q", name, formatDuration(c.Fields[id].TTL), formatDuration(field.TTL))
 		case c.Fields[id].HalfLife != field.HalfLife:
-			return api.Errorf(api.CodeSchemaConflict, "fields.%s.half_life cannot change from %q to %q; add another counter instead",
+			return api.Errorf(api.CodeSchemaConflict, "fields.%s.half_life cannot change from %q to %q; add another field instead",
 				name, formatDuration(c.Fields[id].HalfLife), formatDuration(field.HalfLife))
 		}
 	}
@@ -125,9 +138,12 @@ func parseField(name string, definition api.Field) (field Field, err error) {
 		return Field{}, newSchemaError("fields.%s.type is %.80q; expected one of %s", name, definition.Type, strings.Join(typeNames, ", "))
 	}
 	field = Field{Name: name, Type: Type(typeIndex)}
+	if field.Type == TypeWeights && definition.HalfLife == "" {
+		return Field{}, newSchemaError(`fields.%s lacks half_life, which a weights field requires, such as "72h"`, name)
+	}
 	if definition.HalfLife != "" {
-		if field.Type != TypeCounter {
-			return Field{}, newSchemaError("fields.%s.half_life is %.80q, but only a counter has a half_life", name, definition.HalfLife)
+		if field.Type != TypeCounter && field.Type != TypeWeights {
+			return Field{}, newSchemaError("fields.%s.half_life is %.80q, but only a counter has a half_life, or a weights field", name, definition.HalfLife)
 		}
 		field.HalfLife, err = parseDuration("fields."+name+".half_life", definition.HalfLife)
 		if err != nil {

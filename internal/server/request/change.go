@@ -29,6 +29,8 @@ func (p *WriteParser) readChanges(kind operation.Kind, object jsontree.Value, co
 			p.readDecayedChange(kind, field, collection.Fields[field].HalfLife, value)
 		case fieldType == schema.TypeCounter:
 			p.readCounterChange(kind, field, value)
+		case fieldType == schema.TypeWeights:
+			p.readWeightsChange(kind, field, value)
 		case fieldType == schema.TypeSet:
 			p.readSetElements(kind, field, value)
 		default:
@@ -55,6 +57,8 @@ func checkKind(kind operation.Kind, fieldType schema.Type) (isAllowed bool, allo
 	switch fieldType {
 	case schema.TypeCounter:
 		return kind == operation.KindSet || kind == operation.KindInitial || kind == operation.KindIncrement, `"set", "initial" or "increment"`
+	case schema.TypeWeights:
+		return kind == operation.KindSet || kind == operation.KindInitial, `"increment_weights", "set" or "initial"`
 	case schema.TypeSet:
 		return kind == operation.KindAdd || kind == operation.KindRemove, `"add" or "remove"`
 	default:

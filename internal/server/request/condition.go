@@ -100,7 +100,7 @@ func (p *QueryParser) readFilter(value jsontree.Value) {
 
 func (p *QueryParser) readListCondition(operator query.Operator, name, list jsontree.Value) query.Condition {
 	field, fieldType := p.readField(name, p.collection)
-	if fieldType == schema.TypeSet || fieldType == schema.TypeText || fieldType == schema.TypeJSON {
+	if fieldType.HasSetRecord() || fieldType == schema.TypeText || fieldType == schema.TypeJSON {
 		p.rejectf(api.CodeInvalidValue, name, "a list of values cannot test a %s field", fieldType)
 	}
 	if p.collection.Fields[field].IsDecayed() {

@@ -124,9 +124,7 @@ func (p *WriteParser) scaleDecayedChanges(collection *schema.Collection) {
 // Each replica drops a cancelled sum at a time of its own, which is safe only if no later op has a lower precision
 // (see decay.Sum.MayTruncate). So the op also adds and subtracts that 1, which is exact.
 func (p *WriteParser) anchorDatedIncrement(index int, opIDFactor decay.Factor) {
-	var anchor decay.Sum
-	anchor.Add(opIDFactor.ToAmount(1))
-	if change := p.op.Changes[index]; anchor.MayTruncate(decay.Amount(change.Integer)) {
+	if change := p.op.Changes[index]; opIDFactor.ComputeAnchor().MayTruncate(decay.Amount(change.Integer)) {
 		added, subtracted := change, change
 		added.Integer, subtracted.Integer = int64(opIDFactor.ToAmount(1)), int64(opIDFactor.ToAmount(-1))
 		p.op.Changes = slices.Insert(p.op.Changes, index+1, added, subtracted)
@@ -135,11 +133,14 @@ func (p *WriteParser) anchorDatedIncrement(index int, opIDFactor decay.Factor) {
 
 // hasEarlyIncrement reports whether a decayed increment is dated ahead by more than clocks may differ, which would inflate it by over 1.1%.
 func (p *WriteParser) hasEarlyIncrement(collection *schema.Collection) bool {
-	const halfLifeDivisor = 64
 	return slices.ContainsFunc(p.unscaled, func(change unscaledChange) bool {
-		lead := time.UnixMilli(max(p.op.Identity.UnixMilli(), change.atMillis)).Sub(p.rules.Now)
-		return change.kind.IsIncrement() && lead > max(hlc.MaxSkew, collection.Fields[change.field].HalfLife/halfLifeDivisor)
+		return change.kind.IsIncrement() && p.isEarly(max(p.op.Identity.UnixMilli(), change.atMillis), collection.Fields[change.field].HalfLife)
 	})
+}
+
+func (p *WriteParser) isEarly(unixMillis int64, halfLife time.Duration) bool {
+	const halfLifeDivisor = 64
+	return time.UnixMilli(unixMillis).Sub(p.rules.Now) > max(hlc.MaxSkew, halfLife/halfLifeDivisor)
 }
 
 // setDecayTime fixes the time as of which the query filters and shows decayed counters.

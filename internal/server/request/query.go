@@ -244,7 +244,7 @@ func (p *QueryParser) readFields(list jsontree.Value) {
 	plan := &p.query.Plan
 	if !p.hasElements(list, schema.MaxFields) {
 		for index := range p.collection.Fields {
-			if p.collection.Fields[index].Type != schema.TypeSet {
+			if !p.collection.Fields[index].Type.HasSetRecord() {
 				plan.Fields = append(plan.Fields, schema.FieldID(index))
 			}
 		}
@@ -252,8 +252,8 @@ func (p *QueryParser) readFields(list jsontree.Value) {
 	}
 	for _, name := range list.Elements {
 		field, fieldType := p.readField(name, p.collection)
-		if fieldType == schema.TypeSet {
-			p.rejectf(api.CodeInvalidValue, name, "a hit cannot include a set field; read the entity instead")
+		if fieldType.HasSetRecord() {
+			p.rejectf(api.CodeInvalidValue, name, "a hit cannot include a %s field; read the entity instead", fieldType)
 		}
 		if !slices.Contains(plan.Fields, field) {
 			plan.Fields = append(plan.Fields, field)

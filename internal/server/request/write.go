@@ -15,6 +15,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/model/weights"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/google/uuid"
 )
@@ -79,6 +80,8 @@ type WriteParser struct {
 
 	abridgedLists []elementList    // Those of op, if it is large.
 	unscaled      []unscaledChange // Of op.
+	hasWeights    bool             // op changes a weights field.
+	weightEntries []weights.Entry[float64]
 }
 
 // Parse validates body. The batch is valid until the next call.
@@ -174,7 +177,7 @@ func (p *WriteParser) readVisibility(value jsontree.Value) api.Visibility {
 }
 
 func (p *WriteParser) readOp(value jsontree.Value) {
-	var collectionName, id, opID, initialDecayed, incrementDecayed jsontree.Value
+	var collectionName, id, opID, initialDecayed, incrementDecayed, initialWeights, incrementWeights jsontree.Value
 	var changes [operation.KindRemove + 1]jsontree.Value
 	var flags [operation.LifecyclePurge + 1]jsontree.Value
 	if !p.bindObject(value, required("collection", &collectionName), required("id", &id), optional("op_id", &opID),
@@ -182,7 +185,8 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 		optional("initial", &changes[operation.KindInitial]), optional("add", &changes[operation.KindAdd]),
 		optional("remove", &changes[operation.KindRemove]), optional("delete", &flags[operation.LifecycleDelete]),
 		optional("restore", &flags[operation.LifecycleRestore]), optional("purge", &flags[operation.LifecyclePurge]),
-		optional("initial_decayed", &initialDecayed), optional("increment_decayed", &incrementDecayed)) {
+		optional("initial_decayed", &initialDecayed), optional("increment_decayed", &incrementDecayed),
+		optional("increment_weights", &incrementWeights), optional("initial_weights", &initialWeights)) {
 		return
 	}
 	var parsedOpID uuid.UUID
@@ -196,6 +200,7 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 	p.op = operation.Op{CatalogVersion: p.rules.Catalog.Version, Collection: collection.ID, ID: p.readID(id), Changes: p.op.Changes[:0]}
 	p.values, p.abridgedLists, p.unscaled = codec.Grow(p.values[:0], len(value.Raw())), p.abridgedLists[:0], p.unscaled[:0]
 	hasChanges := false
+	p.hasWeights = false
 	for kind, object := range changes {
 		if p.hasMembers(object) {
 			p.readChanges(operation.Kind(kind), object, collection)
@@ -210,17 +215,29 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 		p.readTypedDecayedChanges(operation.KindIncrement, incrementDecayed, collection)
 		hasChanges = true
 	}
+	if p.hasMembers(initialWeights) {
+		p.readWeightsChanges(weights.KindInitial, initialWeights, collection)
+		hasChanges = true
+	}
+	if p.hasMembers(incrementWeights) {
+		p.readWeightsChanges(weights.KindIncrement, incrementWeights, collection)
+		hasChanges = true
+	}
 	p.readLifecycle(flags[:], hasChanges)
 	p.op.Canonicalize()
 	p.checkSetConflicts(collection)
 	if len(p.abridgedLists) > 0 {
 		p.encodeAbridgedLists(collection)
+		p.encodeAbridgedWeights()
 	}
 	if opID.IsPresent() {
 		binary.BigEndian.PutUint64(parsedOpID[8:], binary.BigEndian.Uint64(parsedOpID[8:])^collection.IdentitySalt)
 		p.op.SetIdentity(parsedOpID)
 	} else if p.op.HasIncrement() {
-		p.failf(api.CodeOpIDRequired, value, `has "increment", which requires a UUIDv7 to count once; add "op_id": %q`, generateOpID(p.rules.Now))
+		p.failf(api.CodeOpIDRequired, value, `has %q, which requires a UUIDv7 to count once; add "op_id": %q`, getIncrementKey(incrementWeights), generateOpID(p.rules.Now))
+	}
+	if p.hasWeights {
+		p.completeWeightsWrites()
 	}
 	p.scaleDecayedChanges(collection)
 	if !p.op.Identity.IsZero() && !p.op.Commutes() {
@@ -235,8 +252,15 @@ func (p *WriteParser) readOp(value jsontree.Value) {
 		Fingerprint: shard.Fingerprint(p.op.ID),
 		Commutes:    p.op.Commutes(),
 		HasIdentity: !p.op.Identity.IsZero(),
-		IsEarly:     p.hasEarlyIncrement(collection),
+		IsEarly:     p.hasEarlyIncrement(collection) || p.hasEarlyWeights(collection),
 	})
+}
+
+func getIncrementKey(incrementWeights jsontree.Value) string {
+	if incrementWeights.IsPresent() {
+		return "increment_weights"
+	}
+	return "increment"
 }
 
 // readLifecycle reads flags, which is indexed by operation.Lifecycle.
@@ -251,7 +275,7 @@ func (p *WriteParser) readLifecycle(flags []jsontree.Value, hasChanges bool) {
 		p.op.Lifecycle = operation.Lifecycle(lifecycle)
 	}
 	if !hasChanges && p.op.Lifecycle == operation.LifecycleNone {
-		p.rejectf(api.CodeMissingKey, p.root, "an op requires set, initial, increment, add or remove, or true for delete, restore or purge")
+		p.rejectf(api.CodeMissingKey, p.root, "an op requires set, initial, increment, increment_weights, add or remove, or true for delete, restore or purge")
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/weights"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
@@ -109,6 +110,7 @@ func describeOp(op *operation.Op, collection *schema.Collection, loggedAt int64)
 	described := &api.Op{
 		Collection: collection.Name, ID: string(op.ID),
 		InitialDecayed: map[string]api.DecayedValue{}, IncrementDecayed: map[string]api.DecayedValue{},
+		InitialWeights: map[string]api.Weights{}, IncrementWeights: map[string]map[string]float64{},
 		Initial: map[string]int64{}, Increment: map[string]int64{}, Add: map[string][]string{}, Remove: map[string][]string{},
 		Delete: op.Lifecycle == operation.LifecycleDelete, Restore: op.Lifecycle == operation.LifecycleRestore, Purge: op.Lifecycle == operation.LifecyclePurge,
 	}
@@ -117,12 +119,13 @@ func describeOp(op *operation.Op, collection *schema.Collection, loggedAt int64)
 			describeDecayedChange(described, field, change, op.Identity.UnixMilli(), loggedAt)
 			continue
 		}
+		if change.WritesWeights() {
+			describeWeightsWrite(described, collection.Fields[change.Field].Name, change.Bytes, loggedAt)
+			continue
+		}
 		switch name := collection.Fields[change.Field].Name; change.Kind {
 		case operation.KindSet:
-			if described.Set == nil {
-				described.Set = map[string]any{}
-			}
-			described.Set[name] = nil
+			describeSet(described, name, nil)
 			if len(change.Bytes) > 0 {
 				described.Set[name] = json.RawMessage(schema.Value(change.Bytes).AppendJSON(nil))
 			}
@@ -152,4 +155,25 @@ func describeDecayedChange(described *api.Op, field *schema.Field, change operat
 	}
 	value, unixMillis := amount.ToTimedValue(loggedAt, field.HalfLife)
 	described.InitialDecayed[field.Name] = api.DecayedValue{Value: value, At: time.UnixMilli(unixMillis).UTC()}
+}
+
+func describeSet(described *api.Op, name string, value any) {
+	if described.Set == nil {
+		described.Set = map[string]any{}
+	}
+	described.Set[name] = value
+}
+
+// describeWeightsWrite takes the Unix millisecond of the write's entry.
+func describeWeightsWrite(described *api.Op, name string, write weights.Write, loggedAt int64) {
+	dated := api.Weights{Value: map[string]float64{}, At: time.UnixMilli(write.GetTime(loggedAt)).UTC()}
+	_ = write.VisitNumbers(func(key []byte, number float64) { dated.Value[string(key)] = number }) // Its origin has validated it.
+	switch write.Kind() {
+	case weights.KindIncrement:
+		described.IncrementWeights[name] = dated.Value
+	case weights.KindInitial:
+		described.InitialWeights[name] = dated
+	default:
+		describeSet(described, name, dated)
+	}
 }

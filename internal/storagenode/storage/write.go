@@ -10,6 +10,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/model/weights"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
@@ -83,6 +84,13 @@ func decodeOp(op *operation.Op, payload []byte, catalog *schema.Catalog) error {
 		if field := &collection.Fields[change.Field]; !change.Kind.AppliesTo(field) {
 			return fmt.Errorf("a change of kind %d does not apply to field %q of collection %q", change.Kind, field.Name, collection.Name)
 		}
+		if collection.Fields[change.Field].Type == schema.TypeWeights && !hasValidWeights(op, change.Field) {
+			return fmt.Errorf("a write of weights field %d of collection %q is malformed", change.Field, collection.Name)
+		}
 	}
 	return nil
+}
+
+func hasValidWeights(op *operation.Op, field schema.FieldID) bool {
+	return !slices.ContainsFunc(op.ListWeightsWrites(field), func(write weights.Write) bool { return !write.IsValidInOp() })
 }

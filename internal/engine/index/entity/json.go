@@ -78,7 +78,7 @@ func (l *Layout) AppendTemplate(buffer []byte, fields []schema.FieldID, row *Row
 			if row.Words[field.Position] != 0 {
 				w.buffer = append(field.appendWordJSON(append(w.buffer, field.jsonKey...), row.Words), ',')
 			}
-		case field.Type != schema.TypeSet:
+		case !field.Type.HasSetRecord():
 			if body, present := record.Body(field); present {
 				w.buffer = append(field.appendBodyJSON(append(w.buffer, field.jsonKey...), body), ',')
 			}

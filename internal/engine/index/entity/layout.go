@@ -124,7 +124,10 @@ func (l Layout) extend(fields []schema.Field) *Layout {
 	firstAdded := len(l.Fields)
 	l.Fields, l.RangeFields, l.recordFields = slices.Clone(l.Fields), slices.Clone(l.RangeFields), slices.Clone(l.recordFields)
 	for id := firstAdded; id < len(fields); id++ {
-		field := Field{ID: schema.FieldID(id), Type: fields[id].Type, HalfLife: fields[id].HalfLife, hasher: l.hasher, jsonKey: newJSONKey(fields[id].Name)}
+		field := Field{ID: schema.FieldID(id), Type: fields[id].Type, hasher: l.hasher, jsonKey: newJSONKey(fields[id].Name)}
+		if fields[id].IsDecayed() {
+			field.HalfLife = fields[id].HalfLife
+		}
 		if field.IsFixedWidth() {
 			field.Position = l.WordCount
 			l.WordCount++

@@ -24,7 +24,7 @@ func (l *Layout) Decode(values *Values, words []uint64, record Record) {
 // appendValue appends the field's schema.Value, which is empty if it is absent.
 func (f *Field) appendValue(buffer []byte, words []uint64, record Record) []byte {
 	switch {
-	case f.Type == schema.TypeSet:
+	case f.Type.HasSetRecord():
 	case !f.IsFixedWidth():
 		if body, isPresent := record.Body(f); isPresent {
 			return codec.AppendRaw(append(codec.Grow(buffer, 1+len(body)), byte(f.Type)), body)

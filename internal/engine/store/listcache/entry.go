@@ -11,6 +11,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/model/weights"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
@@ -62,7 +63,8 @@ type Write struct {
 
 // NewWrite returns the write of element to a set whose elements expire after ttl. It needs no Fingerprint.
 func NewWrite(hasher *shard.Hasher, field schema.FieldID, ttl time.Duration, element *crdt.Element) Write {
-	if element.IsHidden() { // It may lower a stamp that only the stored set has, so it invalidates the list.
+	// A hidden version may lower a stamp that only the stored set has, and a weights.List lacks the sums. So both invalidate the list.
+	if element.IsHidden() || weights.IsWrite(element.Value) {
 		return Write{change{field: field}, math.MinInt64}
 	}
 	stamp := changeStamp{element.Stamp.Timestamp, element.Stamp.Origin}
