@@ -25,7 +25,7 @@ type QueryRequest struct {
 	Cursor *string `json:"cursor,omitzero"`
 	// Stale is StaleInclude (the default) or StaleExclude.
 	Stale string `json:"stale,omitzero"`
-	// Fields names the fields of each hit. The default is every field that is not a set.
+	// Fields names the fields of each hit. The default is every field but sets and weights.
 	Fields []string `json:"fields,omitzero"`
 	// IncludeDeleted also returns deleted entities, each with Hit.Deleted. It needs the write token.
 	IncludeDeleted bool `json:"include_deleted,omitzero"`
@@ -45,7 +45,7 @@ const (
 	BoostModeSum = "sum" // It includes the sum of those boosts.
 )
 
-// Viewer names the entity whose sets InViewer, NotInViewer and ViewerFields refer to.
+// Viewer names the entity whose fields InViewer, NotInViewer, WeightedByViewer and ViewerFields refer to.
 type Viewer struct {
 	Collection string `json:"collection"`
 	ID         string `json:"id"`
@@ -63,6 +63,10 @@ type Source struct {
 	Boost    float64 `json:"boost,omitzero"`
 	// Text matches if every word occurs in the text field Field.
 	Text string `json:"text,omitzero"`
+	// WeightedByViewer names a weights field of the viewer, and WeightedBy gives the weights instead. The source uses the MaxSourceWeights
+	// of largest magnitude. An item with one of those keys gains Boost * clamp(sum of its keys' weights / largest magnitude, -1, 1).
+	WeightedByViewer string             `json:"weighted_by_viewer,omitzero"`
+	WeightedBy       map[string]float64 `json:"weighted_by,omitzero"`
 	// Name is returned as the Source of each hit that belongs to the source.
 	Name string `json:"name,omitzero"`
 	// At most MaxHits hits of a page belong to the source, unless it is nil.

@@ -33,11 +33,15 @@ const (
 	extensionClearedVersions
 	extensionProjection
 	extensionDraw
+	extensionWeightedSources
 )
 
 func (p *Plan) appendExtensions(buffer []byte) []byte {
 	if p.IsComposed() {
 		buffer = p.appendComposition(append(buffer, extensionComposition))
+	}
+	if p.HasWeightedSource() {
+		buffer = p.appendWeightedSources(append(buffer, extensionWeightedSources))
 	}
 	if p.IncludesDeleted {
 		buffer = append(buffer, extensionDeleted)
@@ -62,6 +66,8 @@ func (p *Plan) readExtensions(reader *codec.Reader) {
 		switch tag := reader.Byte(); tag {
 		case extensionComposition:
 			p.readComposition(reader)
+		case extensionWeightedSources:
+			p.readWeightedSources(reader)
 		case extensionDeleted:
 			p.IncludesDeleted = true
 		case extensionClearedVersions:

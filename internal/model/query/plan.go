@@ -43,6 +43,7 @@ type Condition struct {
 	// The list of In and NotIn is Scope.ViewerLists[ViewerList] if FromViewer is set, otherwise Keys.
 	Keys             KeyList
 	FromViewer       bool
+	IsWeighted       bool // Sources with In only. The list is a weights.List.
 	ViewerList       int
 	Minimum, Maximum uint64
 }
@@ -126,6 +127,9 @@ func (s *Scope) ViewerList(index int) KeyList {
 
 // ResolveKeys returns the list of an In or NotIn condition.
 func (s *Scope) ResolveKeys(condition *Condition) KeyList {
+	if condition.IsWeighted {
+		return s.ResolveWeights(condition).GetKeys()
+	}
 	if condition.FromViewer {
 		return s.ViewerList(condition.ViewerList)
 	}
@@ -143,10 +147,11 @@ func (s *Scope) CountKeys(plan *Plan) (keyCount int) {
 	return keyCount
 }
 
-// IsComposed reports whether the plan has caps, summed boosts, or a source with a name, a RerankGroup or text.
+// IsComposed reports whether the plan has caps, summed boosts, or a source with a name, a RerankGroup, text or weights.
 func (p *Plan) IsComposed() bool {
 	for index := range p.Sources {
-		if source := &p.Sources[index]; len(source.Name) > 0 || source.RerankGroup > 0 || source.Operator == OperatorText {
+		source := &p.Sources[index]
+		if isLabelled := len(source.Name) > 0 || source.RerankGroup > 0; isLabelled || source.Operator == OperatorText || source.IsWeighted {
 			return true
 		}
 	}

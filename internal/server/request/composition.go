@@ -15,13 +15,17 @@ import (
 
 // readBoostMode follows readSources.
 func (p *QueryParser) readBoostMode(value jsontree.Value) {
+	plan := &p.query.Plan
+	// Both modes mean the same for one source, and the search for a sum can bound a weighted one by its keys.
+	isSingleWeighted := len(plan.Sources) == 1 && plan.Sources[0].IsWeighted
+	plan.SumsBoosts = isSingleWeighted
 	if !value.IsPresent() {
 		return
 	}
 	switch string(p.readKeyword(value)) {
 	case api.BoostModeMax:
 	case api.BoostModeSum:
-		p.query.Plan.SumsBoosts = len(p.query.Plan.Sources) > 1
+		plan.SumsBoosts = len(plan.Sources) > 1 || isSingleWeighted
 	default:
 		p.rejectf(api.CodeInvalidValue, value, "expected %q or %q", api.BoostModeMax, api.BoostModeSum)
 	}

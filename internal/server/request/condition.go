@@ -10,6 +10,8 @@ import (
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
+const oneConditionMessage = `a source with "field" requires exactly one of "in", "in_viewer", "text", "weighted_by" and "weighted_by_viewer"`
+
 func (p *QueryParser) readSources(list jsontree.Value) {
 	if p.hasElements(list, api.MaxConditions) {
 		for _, source := range list.Elements {
@@ -20,8 +22,10 @@ func (p *QueryParser) readSources(list jsontree.Value) {
 
 func (p *QueryParser) readSource(value jsontree.Value) (source query.Source) {
 	var field, in, inViewer, text, boost, name, maxHits jsontree.Value
+	var weighted weightedKeys
 	if !p.bindObject(value, optional("field", &field), optional("in", &in), optional("in_viewer", &inViewer), optional("text", &text),
-		optional("boost", &boost), optional("name", &name), optional("max_hits", &maxHits)) {
+		optional("boost", &boost), optional("name", &name), optional("max_hits", &maxHits),
+		optional("weighted_by", &weighted.by), optional("weighted_by_viewer", &weighted.byViewer)) {
 		return source
 	}
 	if name.IsPresent() {
@@ -38,15 +42,17 @@ func (p *QueryParser) readSource(value jsontree.Value) (source query.Source) {
 			p.rejectf(api.CodeInvalidValue, boost, "expected a number from %g to %g", -api.MaxBoost, api.MaxBoost)
 		}
 	}
-	switch {
-	case !field.IsPresent() && (in.IsPresent() || inViewer.IsPresent() || text.IsPresent()):
+	switch hasCondition := in.IsPresent() || inViewer.IsPresent() || text.IsPresent(); {
+	case weighted.isPresent():
+		p.readWeightedSource(&source, value, field, weighted, hasCondition)
+	case !field.IsPresent() && hasCondition:
 		p.failf(api.CodeMissingKey, value, `lacks the key "field", which "in", "in_viewer" and "text" require`)
 	case !field.IsPresent():
 		source.Operator = query.OperatorAll
 	case text.IsPresent() && !in.IsPresent() && !inViewer.IsPresent():
 		p.readTextSource(&source, field, text)
 	case text.IsPresent() || in.IsPresent() == inViewer.IsPresent():
-		p.rejectf(api.CodeInvalidValue, value, `a source with "field" requires exactly one of "in", "in_viewer" and "text"`)
+		p.rejectf(api.CodeInvalidValue, value, "%s", oneConditionMessage)
 	case in.IsPresent():
 		source.Condition = p.readListCondition(query.OperatorIn, field, in)
 	default:

@@ -11,6 +11,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/rerank"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/model/weights"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
@@ -49,11 +50,14 @@ type QueryParser struct {
 	keys             []uint64      // The list that is being read.
 	returnedKeys     query.KeyList // The content of the cursor, in the order of its pages.
 	keyLists         []byte        // Backs every query.KeyList of the plan.
+	weightEntries    []weights.Entry[float64]
+	acceptsWeights   bool // Every node can execute a weighted source.
 }
 
 // Parse validates body. The result aliases body and is valid until the next call.
 func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int) (*Query, *api.Error) {
 	p.hasher = shard.Hasher{Secret: catalog.Secret, ShardCount: shardCount}
+	p.acceptsWeights = catalog.HasOpFormat4()
 	var collection, includeDeleted, profile, limit, deadline, viewer, sources, filters, exclude, text, ids, stale, fields, pageAfter, cursor, explain jsontree.Value
 	var boostMode, diversity, reranking, explore jsontree.Value
 	if !p.parseBody(body) || !p.bindObject(p.root,
@@ -183,13 +187,17 @@ func (p *QueryParser) readViewer(value jsontree.Value, catalog *schema.Catalog) 
 
 // readViewerList returns the index, in the viewer lookup, of the set that value names.
 func (p *QueryParser) readViewerList(value jsontree.Value) int {
+	return p.readViewerField(value, schema.TypeSet)
+}
+
+func (p *QueryParser) readViewerField(value jsontree.Value, expectedType schema.Type) int {
 	if p.viewerCollection == nil {
 		p.rejectf(api.CodeMissingKey, value, `it requires the key "viewer" in the query`)
 		return 0
 	}
 	field, fieldType := p.readField(value, p.viewerCollection)
-	if fieldType != schema.TypeSet {
-		p.rejectf(api.CodeInvalidValue, value, "expected a set field, not a %s field", fieldType)
+	if fieldType != expectedType {
+		p.rejectf(api.CodeInvalidValue, value, "expected a %s field, not a %s field", expectedType, fieldType)
 	}
 	lookup := &p.query.Viewer
 	if !slices.Contains(lookup.Fields, field) {
@@ -220,7 +228,12 @@ func (p *QueryParser) hasListValues(list jsontree.Value) bool {
 	if !p.hasElements(list, api.MaxListValues) {
 		return false
 	}
-	p.listValueCount += list.Len()
+	return p.countListValues(list, list.Len())
+}
+
+// countListValues reports whether the query is valid so far.
+func (p *QueryParser) countListValues(list jsontree.Value, valueCount int) bool {
+	p.listValueCount += valueCount
 	if p.listValueCount > api.MaxListValues {
 		p.failf(api.CodeLimitExceeded, list, "brings the query's lists to %d values; the limit is %d", p.listValueCount, api.MaxListValues)
 	}

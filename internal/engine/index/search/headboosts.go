@@ -24,8 +24,14 @@ const (
 func (s *searcher) extendMasks(scan *runScan, depth int) {
 	if scan.topDepth == 0 {
 		s.openLists(scan, 4*depth)
+		if s.matcher.hasWeights {
+			s.assignListWeights(scan)
+		}
 	}
 	scan.topDepth, scan.masks = depth, append(scan.masks, make([]sourceMask, depth-scan.topDepth)...)
+	if s.matcher.hasWeights {
+		s.extendSums(scan)
+	}
 	postingCount := 0
 	for index := range scan.lists {
 		switch list := &scan.lists[index]; {
@@ -55,9 +61,12 @@ func (l *headList) addToMasks(scan *runScan, sources sourceMask) int {
 	return len(postings)
 }
 
-// computeMaskBoost returns the position of the source that an entry with mask belongs to, and its boost. Some source must match.
-func (s *searcher) computeMaskBoost(mask sourceMask) (position int, boost float64) {
-	remaining, boosts := uint64(mask|s.matcher.catchAllMask), &s.matcher.maskBoosts
+// computeMaskBoost returns the position of the source that the entry at index belongs to, and its boost. Some source must match.
+func (s *searcher) computeMaskBoost(scan *runScan, index int) (position int, boost float64) {
+	if s.matcher.hasWeights {
+		return s.computeWeightedBoost(scan, index)
+	}
+	remaining, boosts := uint64(scan.masks[index]|s.matcher.catchAllMask), &s.matcher.maskBoosts
 	position = bits.TrailingZeros64(remaining)
 	boost = boosts[position]
 	for remaining &= remaining - 1; remaining != 0 && s.plan.SumsBoosts; remaining &= remaining - 1 {
@@ -80,8 +89,8 @@ func (s *searcher) scanGroupRun(cursor *cursor) {
 	firstProposed, idKeys := len(s.proposed.boosted), s.scratch.words[:0]
 	for _, index := range indexes {
 		boost := maxBoost
-		if mask := scan.masks[index]; mask != unknownSources {
-			_, boost = s.computeMaskBoost(mask)
+		if scan.masks[index] != unknownSources {
+			_, boost = s.computeMaskBoost(scan, int(index))
 		}
 		switch bound := run.Bound(int(index)) + boost; {
 		case bound < threshold:
@@ -125,7 +134,7 @@ func (s *searcher) copyHeadBoost(row *scoredRow, run *head.Run, index int) {
 	if run != scan.run {
 		scan = &s.deltaScan
 	}
-	position, boost := s.computeMaskBoost(scan.masks[index])
+	position, boost := s.computeMaskBoost(scan, index)
 	row.sourcePosition, row.boost, row.tag.ValueKey = uint16(position), boost, 0
 	if s.headDefinition.HasValueField {
 		row.tag.ValueKey = run.ValueKeys[index]

@@ -25,6 +25,7 @@ type sourceMatcher struct {
 	// For the positions that a sourceMask holds.
 	catchAllMask sourceMask
 	maskBoosts   [maxMaskedSources]float64
+	weightedSources
 }
 
 func (s *searcher) getSource(position int) *query.Source {
@@ -44,16 +45,17 @@ func (s *searcher) prepareMatcher() {
 	m.Compute(s.plan, s.scope, s.valueCounts)
 	m.conditions, m.positions, m.testedPositions, m.testedBoost = m.conditions[:0], m.positions[:0], m.testedPositions[:0], 0
 	m.texts = slices.Grow(m.texts[:0], len(m.Order))[:len(m.Order)]
-	m.catchAllMask = 0
+	m.catchAllMask, m.weightedSources = 0, weightedSources{hasWeights: s.plan.HasWeightedSource()}
 	for position, index := range slices.Backward(m.Order) {
 		source := &s.plan.Sources[index]
-		if (!s.plan.SumsBoosts && math.IsInf(m.BySource[index], -1)) ||
+		if (!s.needsAllSources() && math.IsInf(m.BySource[index], -1)) ||
 			(source.Operator == query.OperatorIn && len(s.scope.ResolveKeys(&source.Condition)) == 0) {
 			continue
 		}
 		m.testedBoost += math.Abs(source.Boost) * 0x1p-40
 		if position < maxMaskedSources {
 			m.maskBoosts[position] = source.Boost
+			m.weightedMask |= sourceMask(toInt(source.IsWeighted)) << position
 		}
 		switch source.Operator {
 		case query.OperatorAll:
@@ -70,7 +72,7 @@ func (s *searcher) prepareMatcher() {
 	m.sourcesPerKey = m.sourcesPerKey[:0]
 	for _, field := range m.fields {
 		count := 1
-		if s.plan.SumsBoosts {
+		if s.needsAllSources() {
 			count = m.CountSourcesPerKey(s.plan, s.scope, field.ID)
 		}
 		m.sourcesPerKey = append(m.sourcesPerKey, count)
@@ -80,16 +82,14 @@ func (s *searcher) prepareMatcher() {
 // classifyRow sets the source and the boost of a row, unless the head has. It returns the result of the row's group.
 func (s *searcher) classifyRow(row *scoredRow) *topHits {
 	if row.template == nil {
-		matches := s.findSources(row.Words, s.store.Record(row.Record))
+		record := s.store.Record(row.Record)
+		matches := s.findSources(row.Words, record)
 		if len(matches) == 0 {
 			row.boost = math.Inf(-1)
 			return &s.top
 		}
-		row.sourcePosition, row.boost = uint16(matches[0]), s.getSource(matches[0]).Boost
+		row.sourcePosition, row.boost = uint16(matches[0]), s.computeRowBoost(matches, row.Words, record)
 		row.tag.ValueKey = 0
-		for index := 1; index < len(matches) && s.plan.SumsBoosts; index++ {
-			row.boost += s.getSource(matches[index]).Boost
-		}
 	}
 	group := &s.groups[s.getSource(int(row.sourcePosition)).Group]
 	if group.top.limit == 0 {
@@ -99,7 +99,7 @@ func (s *searcher) classifyRow(row *scoredRow) *topHits {
 	return &group.top
 }
 
-// findSources returns the ascending positions of the sources that an entity matches. Unless the plan sums boosts,
+// findSources returns the ascending positions of the sources that an entity matches. Unless needsAllSources holds,
 // it may leave out any but the first. The result is valid until the next call.
 func (s *searcher) findSources(words []uint64, record entity.Record) []int {
 	m := &s.matcher
