@@ -80,6 +80,11 @@ func (f Fields) String(name string) string { return decodeField[string](f[name])
 // Strings returns a keywords or set field.
 func (f Fields) Strings(name string) []string { return decodeField[[]string](f[name]) }
 
+// Weights returns a weights field.
+func (f Fields) Weights(name string) map[string]float64 {
+	return decodeField[map[string]float64](f[name])
+}
+
 // Bool returns a boolean field.
 func (f Fields) Bool(name string) bool { return decodeField[bool](f[name]) }
 

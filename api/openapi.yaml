@@ -432,9 +432,9 @@ components:
       additionalProperties: false
       required: [type]
       properties:
-        type: {type: string, enum: [counter, set, keyword, keywords, text, number, boolean, timestamp, json]}
+        type: {type: string, enum: [counter, set, weights, keyword, keywords, text, number, boolean, timestamp, json]}
         ttl: {type: string, example: 168h, description: The lifetime of a set's elements. It cannot change.}
-        half_life: {type: string, example: 1h, description: Makes a counter decay. It cannot change.}
+        half_life: {type: string, example: 1h, description: Makes a counter decay. A weights field requires it. It cannot change.}
     RankProfile:
       description: >-
         The base score log2(1 + max(0, sum of weight * value)) + unix_ms(time_field) / half_life_ms.
@@ -462,6 +462,19 @@ components:
       properties:
         value: {type: number, format: double}
         at: {type: string, format: date-time}
+    WeightMap:
+      description: A number for each key of at most 1,024 bytes.
+      type: object
+      maxProperties: 100000
+      additionalProperties: {type: number, format: double}
+    Weights:
+      description: The map of a weights field at a time, which defaults to that of the write.
+      type: object
+      additionalProperties: false
+      required: [value]
+      properties:
+        value: {$ref: "#/components/schemas/WeightMap"}
+        at: {type: string, format: date-time}
 
     WriteRequest:
       type: object
@@ -477,22 +490,24 @@ components:
             the batch for up to 100 ms, and queries normally see it within 1 s. Both are acknowledged once they are in two logs.
         ops: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Op"}}
     Op:
-      description: Any of set, initial, increment, add and remove, or one of delete, restore and purge.
+      description: Any of set, initial, increment, increment_weights, add and remove, or one of delete, restore and purge.
       type: object
       additionalProperties: false
       required: [collection, id]
       properties:
         collection: {type: string}
         id: {$ref: "#/components/schemas/ID"}
-        op_id: {type: string, format: uuid, description: A UUIDv7 under which the op takes effect once and keeps its order. Required with increment.}
-        set: {type: object, additionalProperties: true, description: Assigns registers and the totals of counters. null clears one.}
-        initial: {type: object, additionalProperties: true, description: "A 64-bit integer for each counter, or a number or DecayedValue for a decayed one. null is 0."}
+        op_id: {type: string, format: uuid, description: A UUIDv7 under which the op takes effect once and keeps its order. Required with increment and increment_weights.}
+        set: {type: object, additionalProperties: true, description: "Assigns registers, the totals of counters, and a WeightMap or Weights to a weights field. null clears one."}
+        initial: {type: object, additionalProperties: true, description: "A 64-bit integer for each counter, or a number or DecayedValue for a decayed one, or a WeightMap or Weights. null is 0."}
         initial_decayed: {type: object, additionalProperties: {$ref: "#/components/schemas/DecayedValue"}, description: A typed form of initial for decayed counters.}
         increment:
           type: object
           description: A 64-bit integer for each counter, or a DecayedValue with a past time for a decayed one.
           additionalProperties: {oneOf: [{type: integer, format: int64}, {$ref: "#/components/schemas/DecayedValue"}]}
         increment_decayed: {type: object, additionalProperties: {$ref: "#/components/schemas/DecayedValue"}, description: A typed form of increment for decayed counters.}
+        increment_weights: {type: object, additionalProperties: {$ref: "#/components/schemas/WeightMap"}, description: Adds to keys of weights fields.}
+        initial_weights: {type: object, additionalProperties: {$ref: "#/components/schemas/Weights"}, description: A typed form of initial for weights fields.}
         add: {type: object, additionalProperties: {$ref: "#/components/schemas/Strings"}}
         remove: {type: object, additionalProperties: {$ref: "#/components/schemas/Strings"}}
         delete: {type: boolean, description: Hides the entity until a restore.}
@@ -614,7 +629,7 @@ components:
         id: {$ref: "#/components/schemas/ID"}
         required: {type: boolean, description: Gives 503 if the viewer's shard is missing. The default with not_in_viewer.}
     Source:
-      description: A field with in, in_viewer or text. Without a field it matches everything.
+      description: A field with in, in_viewer, text, weighted_by or weighted_by_viewer. Without a field it matches everything.
       type: object
       additionalProperties: false
       properties:
@@ -622,6 +637,12 @@ components:
         in: {$ref: "#/components/schemas/Operands"}
         in_viewer: {type: string, description: A set field of the viewer.}
         text: {type: string, description: Every word occurs in the text field.}
+        weighted_by_viewer:
+          type: string
+          description: >-
+            A weights field of the viewer, whose 100 nonzero weights of largest magnitude are used. An item with one of those keys
+            gains boost * clamp(sum of its distinct keys' weights / largest magnitude, -1, 1). boost is at least 0.
+        weighted_by: {$ref: "#/components/schemas/WeightMap"}
         boost: {type: number, format: double, default: 0}
         name: {type: string, description: "The source of each hit whose matching source with the highest boost, or first of equals, is this one."}
         max_hits: {type: integer, minimum: 0, description: At most this many hits of a page belong to the source.}

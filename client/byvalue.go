@@ -41,6 +41,9 @@ func findIncrement(ops []api.Op) (index int, address *byte) {
 	if amounts.Len() == 0 {
 		amounts = reflect.ValueOf(ops[index].IncrementDecayed)
 	}
+	if amounts.Len() == 0 {
+		amounts = reflect.ValueOf(ops[index].IncrementWeights)
+	}
 	return index, (*byte)(amounts.UnsafePointer())
 }
 

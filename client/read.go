@@ -44,7 +44,7 @@ func addCoverage(err error, coverage api.Coverage) error {
 // returned together with a *DegradedError. With any other error the answer is nil.
 func (c *Client) Query(ctx context.Context, query api.QueryRequest) (*api.QueryResponse, error) {
 	for index, source := range query.Sources {
-		if source.Field != "" && source.In == nil && source.InViewer == "" && source.Text == "" {
+		if source.Field != "" && !hasCondition(source) {
 			query.Sources = slices.Clone(query.Sources)
 			query.Sources[index].Text = " " // It is blank too, and the encoder does not omit it.
 		}
@@ -103,4 +103,8 @@ func (c *Client) checkCoverage(coverage api.Coverage) error {
 		return &DegradedError{coverage}
 	}
 	return nil
+}
+
+func hasCondition(source api.Source) bool {
+	return source.In != nil || source.WeightedBy != nil || source.InViewer+source.Text+source.WeightedByViewer != ""
 }

@@ -14,6 +14,9 @@ import (
 // parseInitialValues sets the initial values of op from FIELD=VALUE arguments.
 func parseInitialValues(op *api.Op, assignments []string, fields map[string]api.Field) error {
 	values, err := parseAssignments("--initial", assignments, fields, func(field api.Field, previous any, text string) (any, error) {
+		if field.Type == "weights" {
+			return parseWeightsValue(previous, text)
+		}
 		if field.HalfLife == "" {
 			amount, _ := previous.(int64)
 			return parseAmount(field, amount, text)
@@ -32,6 +35,9 @@ func parseInitialValues(op *api.Op, assignments []string, fields map[string]api.
 // parseIncrements sets the increments of op from FIELD=VALUE arguments.
 func parseIncrements(op *api.Op, assignments []string, fields map[string]api.Field) error {
 	values, err := parseAssignments("--increment", assignments, fields, func(field api.Field, previous incrementValue, text string) (incrementValue, error) {
+		if field.Type == "weights" {
+			return previous, errors.New("a weights field takes --increment-weights")
+		}
 		if previous != (incrementValue{}) {
 			return previous, errors.New("expected one value for the field")
 		}
@@ -80,7 +86,7 @@ func setMember[T any](members map[string]T, name string, value T) map[string]T {
 	return members
 }
 
-// initialValue is a member of an op's "initial" in a file. It holds an int64 or an api.DecayedValue.
+// initialValue is a member of an op's "initial" in a file. It holds an int64, an api.DecayedValue or an api.Weights.
 type initialValue struct{ parsed any }
 
 func (v *initialValue) UnmarshalJSON(text []byte) (err error) {
@@ -91,6 +97,10 @@ func (v *initialValue) UnmarshalJSON(text []byte) (err error) {
 	v.parsed = amount
 	if err != nil {
 		v.parsed, err = importer.Format{DecimalSeparator: "."}.ParseDecayedValue(string(text))
+	}
+	// A weights field whose only key is "value" is sent as {"value": N} by either type.
+	if weights, weightsErr := importer.ParseWeights(text); err != nil && weightsErr == nil {
+		v.parsed, err = weights, nil
 	}
 	return err
 }

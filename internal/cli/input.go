@@ -140,7 +140,7 @@ var decayedUnmarshaler = json.UnmarshalFunc(func(text []byte, value *api.Decayed
 	return err
 })
 
-var requestUnmarshalers = json.WithUnmarshalers(json.JoinUnmarshalers(rawValueUnmarshaler, integerUnmarshaler, stringsUnmarshaler, decayedUnmarshaler, json.UnmarshalFromFunc(decodeOp)))
+var requestUnmarshalers = json.WithUnmarshalers(json.JoinUnmarshalers(rawValueUnmarshaler, integerUnmarshaler, stringsUnmarshaler, decayedUnmarshaler, weightMapUnmarshaler, json.UnmarshalFromFunc(decodeOp)))
 
 // decodeRequest decodes value into an api type, and refuses unknown keys as the server does.
 func decodeRequest(value jsontext.Value, request any) error {

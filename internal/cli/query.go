@@ -148,10 +148,10 @@ func appendFilters(filters []api.Filter, flagName string, texts []string, getSch
 	return filters, nil
 }
 
-const sourceSyntax = "optionally NAME:, then FIELD=A,B or FIELD@VIEWER_SET or FIELD~WORDS or *, then optionally ^BOOST or ^BOOST/MAX_HITS"
+const sourceSyntax = "optionally NAME:, then FIELD=A,B or FIELD@VIEWER_SET or FIELD~WORDS or FIELD%VIEWER_WEIGHTS or FIELD%KEY=NUMBER,... or *, then optionally ^BOOST or ^BOOST/MAX_HITS"
 
 var (
-	sourcePattern = regexp.MustCompile(`^(?:([^=@~:]+):\s*)?(?:\*|([^=@~:]+?)\s*(==?|@|~)\s*(.+?))(?:\s*\^\s*([+-]?[\d.][\d.,]*(?:[eE][+-]?\d+)?)(?:\s*/\s*(-?\d+))?\s*)?$`)
+	sourcePattern = regexp.MustCompile(`^(?:([^=@~:]+):\s*)?(?:\*|([^=@~:%]+?)\s*(==?|@|~|%)\s*(.+?))(?:\s*\^\s*([+-]?[\d.][\d.,]*(?:[eE][+-]?\d+)?)(?:\s*/\s*(-?\d+))?\s*)?$`)
 	filterPattern = regexp.MustCompile(`^([^=!<>]+?)\s*(==?|!==?|!@|>=|<=|>|<)\s*(.+)$`)
 )
 
@@ -172,6 +172,8 @@ func parseSource(text string, getSchema schemaGetter) (source api.Source, err er
 	switch operator, operand := match[3], match[4]; operator {
 	case "@":
 		source.InViewer = operand
+	case "%":
+		err = setSourceWeights(&source, operand)
 	case "~":
 		source.Text = operand
 	case "=", "==":

@@ -34,6 +34,7 @@ type writeFlags struct {
 	isPipe                               bool
 	causes                               causeCounter
 	set, initial, increment, add, remove []string
+	incrementWeights                     []string
 }
 
 func newWriteCommand() *cobra.Command {
@@ -49,7 +50,7 @@ For a pipe, or a file in which more than the refused ops have changed, add --unf
 once, however often and from whichever machine it is sent with --file.`,
 		Example: `  feeddb write videos v1 --set creator=c9 --set 'topics=cats|music' --initial views=1200
   feeddb write videos v1 --increment views=1
-  feeddb write users u7 --add follows=c9`,
+  feeddb write users u7 --add follows=c9 --increment-weights interests=cats=1.5,golf=-1`,
 	}
 	connection, output, options, flags := addConnectionFlags(command), addOutputFlags(command), &writeFlags{}, command.Flags()
 	flags.StringVarP(&options.file, "file", "f", "", "JSON `file` of ops; - is standard input")
@@ -61,13 +62,14 @@ once, however often and from whichever machine it is sent with --file.`,
 	flags.StringArrayVar(&options.set, "set", nil, "assign a register or a counter: `FIELD=VALUE`; | separates keywords, and an empty value clears it")
 	flags.StringArrayVar(&options.initial, "initial", nil, "assign a counter's initial value: `FIELD=NUMBER`")
 	flags.StringArrayVar(&options.increment, "increment", nil, "add to a counter: `FIELD=INTEGER`; for a decayed one also {\"value\": -1, \"at\": TIME}")
+	flags.StringArrayVar(&options.incrementWeights, "increment-weights", nil, "add to keys of a weights field: `FIELD=KEY=NUMBER,...`; --set and --initial take that form too")
 	flags.StringArrayVar(&options.add, "add", nil, "add to a set: `FIELD=ELEMENT`")
 	flags.StringArrayVar(&options.remove, "remove", nil, "remove from a set: `FIELD=ELEMENT`")
 	flags.StringVar(&options.op.OpID, "op-id", "", "`UUIDv7` under which a repeated command counts once")
 	flags.BoolVar(&options.op.Delete, "delete", false, "hide the entity")
 	flags.BoolVar(&options.op.Restore, "restore", false, "undo --delete")
 	flags.BoolVar(&options.op.Purge, "purge", false, "erase the entity permanently")
-	for _, name := range []string{"set", "initial", "increment", "add", "remove", "op-id", "delete", "restore", "purge"} {
+	for _, name := range []string{"set", "initial", "increment", "increment-weights", "add", "remove", "op-id", "delete", "restore", "purge"} {
 		command.MarkFlagsMutuallyExclusive("file", name)
 	}
 	command.RunE = connection.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
@@ -250,19 +252,26 @@ func (f *writeFlags) buildRequest(command *cobra.Command, cluster *client.Client
 }
 
 func (f *writeFlags) buildOp(fields map[string]api.Field) (api.Op, error) {
-	parseRegister := func(field api.Field, _ any, text string) (any, error) {
+	parseRegister := func(field api.Field, previous any, text string) (any, error) {
+		if field.Type == "weights" {
+			return parseWeightsValue(previous, text)
+		}
 		return importer.Format{}.ParseValue(field, text)
 	}
 	appendElement := func(_ api.Field, elements []string, text string) ([]string, error) {
 		return append(elements, text), nil
 	}
 	op := f.op
-	var failures [5]error
+	var failures [6]error
 	op.Set, failures[0] = parseAssignments("--set", f.set, fields, parseRegister)
 	failures[1] = parseInitialValues(&op, f.initial, fields)
 	failures[2] = parseIncrements(&op, f.increment, fields)
 	op.Add, failures[3] = parseAssignments("--add", f.add, fields, appendElement)
 	op.Remove, failures[4] = parseAssignments("--remove", f.remove, fields, appendElement)
+	op.IncrementWeights, failures[5] = parseAssignments("--increment-weights", f.incrementWeights, fields,
+		func(_ api.Field, previous map[string]float64, text string) (map[string]float64, error) {
+			return parseWeightPairs(previous, text)
+		})
 	return op, cmp.Or(failures[:]...)
 }
 

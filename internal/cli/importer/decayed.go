@@ -18,10 +18,14 @@ func (f Format) ParseDecayedValue(text string) (any, error) {
 	return f.parseDecayedCell(cell{text: text, kind: cellText})
 }
 
-// SetInitialValue adds a result of ParseValue to op as the initial value of a counter. nil is 0.
+// SetInitialValue adds a result of ParseValue to op as the initial value of a counter or of weights. nil is 0.
 func SetInitialValue(op *api.Op, field string, value any) {
 	if decayed, isDecayed := value.(api.DecayedValue); isDecayed {
 		putEntry(&op.InitialDecayed, field, decayed)
+		return
+	}
+	if weights, isWeights := value.(api.Weights); isWeights {
+		putEntry(&op.InitialWeights, field, weights)
 		return
 	}
 	amount, _ := value.(int64)

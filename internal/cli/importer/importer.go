@@ -200,7 +200,7 @@ func (j *importJob) writeBatch(ctx context.Context, batch rowBatch, workers *row
 
 func (j *importJob) writeRow(ctx context.Context, input row) {
 	op, err := j.mapper.convertRow(input)
-	makesVisible, isMarkedVisible := len(op.Set)+len(op.Add) > 0, input.isMarkedVisible()
+	makesVisible, isMarkedVisible := len(op.Set)+len(op.Add)+len(op.InitialWeights) > 0, input.isMarkedVisible()
 	if j.options.Counters == CountersTotal && (makesVisible || isMarkedVisible) {
 		op = convertToTotals(op)
 		makesVisible = makesVisible || len(op.Set) > 0
@@ -217,7 +217,7 @@ func (j *importJob) writeRow(ctx context.Context, input row) {
 		err = j.writer.AddGroupFunc(j.mapper.listVisibilityOps(op), done)
 	case !makesVisible && !hasCounters(&op):
 		err = errNoValues
-	case hasTooManyElements(&op):
+	case hasTooManyElements(&op) || hasTooManyWeights(&op):
 		err = j.writeLargeRow(ctx, op, done)
 	default:
 		err = j.writer.AddResultFunc(op, done)
@@ -237,7 +237,8 @@ func (j *importJob) writeLargeRow(ctx context.Context, op api.Op, done func(api.
 	if err = cmp.Or(checkLimits(&op, j.mapper.fields), err); err != nil {
 		return err
 	}
-	parts := splitOp(op, growth)
+	increments := splitWeights(&op, j.mapper.fields, time.Now())
+	parts := append(splitOp(op, growth), increments...)
 	if canShareRequest(parts) {
 		done(j.writeInOneRequest(ctx, parts))
 		return nil

@@ -100,7 +100,7 @@ func (m *columnMapper) addBinding(column string) (binding, error) {
 		return binding{}, err
 	}
 	use := binding{field: field, fieldType: m.fields[field].Type, isID: isColumnFor(m.options.IDColumn, column, m.header)}
-	use.isDecayed = m.fields[field].HalfLife != ""
+	use.isDecayed = use.fieldType == "counter" && m.fields[field].HalfLife != ""
 	use.isReference = use.fieldType == "keyword" && idNamePattern.MatchString(splitWords(column))
 	m.bindings[column] = use
 	if use == (binding{}) && column != api.ExportVisibleKey {
@@ -238,6 +238,9 @@ func (m *columnMapper) addCell(op *api.Op, input cell) error {
 	if use.isDecayed {
 		return m.addDecayedCell(op, input)
 	}
+	if use.fieldType == "weights" {
+		return m.addWeightsCell(op, input)
+	}
 	value, err := m.options.parseCell(use.fieldType, input)
 	switch {
 	case err != nil && isMissingMarker(input.text):
@@ -277,5 +280,5 @@ func isTotalsRow(op *api.Op) bool {
 			return false
 		}
 	}
-	return len(op.Add) == 0 && (op.ID != strings.ToLower(op.ID) || slices.Contains(slices.Collect(maps.Values(op.Set)), nil))
+	return len(op.Add)+len(op.InitialWeights) == 0 && (op.ID != strings.ToLower(op.ID) || slices.Contains(slices.Collect(maps.Values(op.Set)), nil))
 }

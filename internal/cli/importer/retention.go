@@ -40,7 +40,7 @@ const (
 )
 
 func (r *retentionRule) classifyOp(op *api.Op) rowExpiry {
-	if r.Field == "" || len(op.Set)+len(op.Add) == 0 {
+	if r.Field == "" || len(op.Set)+len(op.Add)+len(op.InitialWeights) == 0 {
 		return rowRetained
 	}
 	assigned, isAssigned := op.Set[r.Field]

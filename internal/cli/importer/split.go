@@ -53,6 +53,11 @@ func checkLimits(op *api.Op, fields map[string]api.Field) (err error) {
 			if _, cause := new(jsontree.Document).Parse(encoded, maxValueDepth); cause != nil {
 				return api.Errorf(api.CodeLimitExceeded, "the field %q: %v", field, cause)
 			}
+		case "weights":
+			weights, _ := value.(api.Weights)
+			for key := range weights.Value {
+				checkLength(field, len(key), api.MaxKeywordBytes)
+			}
 		case "keywords":
 			elements, _ := value.([]string)
 			checkLength(field, len(elements), api.MaxKeywords)
@@ -133,7 +138,7 @@ func splitOp(op api.Op, growth map[string]int) (parts []api.Op) {
 		}
 	}
 	op.Add = firstElements // If the entity's sets are full, this part is refused.
-	if len(op.Set)+len(op.Add) > 0 || hasCounters(&op) {
+	if len(op.Set)+len(op.Add)+len(op.InitialWeights) > 0 || hasCounters(&op) {
 		parts = slices.Insert(parts, 0, op)
 	}
 	return append(shorteningParts, parts...)
@@ -156,9 +161,14 @@ func (m *columnMapper) listVisibilityOps(op api.Op) []api.Op {
 		case "set":
 			placeholder := map[string][]string{name: {placeholderElement}}
 			return []api.Op{{Collection: op.Collection, ID: op.ID, Add: placeholder}, {Collection: op.Collection, ID: op.ID, Remove: placeholder}}
-		case "counter": // Setting it would cancel its increments.
+		case "counter", "weights": // Setting it would cancel its increments.
 		default:
 			putEntry(&op.Set, name, nil)
+		}
+	}
+	for name, field := range m.fields {
+		if field.Type == "weights" && len(op.Set) == 0 {
+			putEntry(&op.IncrementWeights, name, map[string]float64{})
 		}
 	}
 	return []api.Op{op}

@@ -75,7 +75,9 @@ func (j *importJob) findStaleChange(rows []row, lookup api.IncrementsResponse) (
 
 // measureStoredValues returns the measureValue of each register of an entity. It is empty if the entity cannot be read.
 func (j *importJob) measureStoredValues(ctx context.Context, id string) map[string]int {
-	fields := slices.DeleteFunc(j.mapper.listFields(), func(name string) bool { return j.mapper.fields[name].Type == "set" })
+	fields := slices.DeleteFunc(j.mapper.listFields(), func(name string) bool {
+		return j.mapper.fields[name].Type == "set" || j.mapper.fields[name].Type == "weights"
+	})
 	sizes := map[string]int{}
 	if answer, _ := j.cluster.ReadEntity(ctx, j.options.Collection, id, client.EntityOptions{Deadline: readDeadline, Fields: fields, IncludeDeleted: true}); answer != nil {
 		for name, value := range answer.Fields {

@@ -42,6 +42,9 @@ func (f Format) ParseValue(field api.Field, text string) (any, error) {
 	if text == "" {
 		return nil, nil
 	}
+	if field.Type == "weights" {
+		return ParseWeights([]byte(text))
+	}
 	if field.HalfLife != "" {
 		return f.ParseDecayedValue(text)
 	}

@@ -46,6 +46,12 @@ func listOrderKeys(op api.Op) (keys []orderKey) {
 	for field := range op.IncrementDecayed {
 		addKey(field, "", changeIncrement)
 	}
+	for field := range op.InitialWeights {
+		addKey(field, "", changeInitial)
+	}
+	for field := range op.IncrementWeights {
+		addKey(field, "", changeIncrement)
+	}
 	for _, sets := range []map[string][]string{op.Add, op.Remove} {
 		for field, elements := range sets {
 			for _, element := range elements {

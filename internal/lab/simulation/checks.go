@@ -163,6 +163,7 @@ func (p *process) checkState(id shard.ID) {
 			w.failf("counter", "%s has total %d for entity %s of shard %d, expected %d", p.ID, total, entity.id, id, expectedTotal)
 		}
 		p.checkDecayedCounter(entity, actual.Field(decayedField), vector)
+		p.checkWeights(entity, state.Set(0, entity.id, weightsField), vector)
 		if winner == nil {
 			continue
 		}

@@ -66,6 +66,7 @@ type op struct {
 	amount        int64 // Random, so that a loss and a duplicate cannot cancel out.
 	predecessors  []*op // Each attempt of the op has these earlier in its batch, or their tokens as after.
 	isRemove      bool
+	weights       weightsChange
 	createdAt     time.Duration
 	registerValue schema.Value
 	clockOffset   time.Duration // Of the client that made its op_id.

@@ -89,6 +89,17 @@ var counterSetRuleBugs = []plantedBug{
 	{mutation.NewBug("keep the copy that arrives first", "engine/crdt/register.go", "isCopyOfWinner && !winner.isAfter(&write)", "isCopyOfWinner"), "counter|register|write order"},
 }
 
+// weightsBugs each give a weights field a wrong map.
+var weightsBugs = []plantedBug{
+	{mutation.NewBug("fold an increment whose copies may still arrive", "engine/crdt/weightsfold.go", "write.GetOpIDTime() >= horizon", "false"), "weights"},
+}
+
+// weightsRuleBugs are further ones, which only -all-bugs plants.
+var weightsRuleBugs = []plantedBug{
+	{mutation.KeepWeightsAfterSet, "weights"},
+	{mutation.NewBug("fold the increments after the horizon", "engine/crdt/weightsfold.go", "end = horizon", "end = horizon + 5000"), "weights"},
+}
+
 // invariantBugs each corrupt the Machine's state.
 var invariantBugs = []plantedBug{
 	{mutation.NewBug("apply one stream in two pipelines", "replication/commit.go", " && s.getPreceding(pipelineID) == s.appended", ""), "invariant"},
@@ -120,9 +131,13 @@ func TestPlantedCounterSetBugsAreCaught(t *testing.T) {
 	checkPlantedBugs(t, "TestCounterSetSeeds", counterSetBugs, counterSetRuleBugs)
 }
 
+func TestPlantedWeightsBugsAreCaught(t *testing.T) {
+	checkPlantedBugs(t, "TestWeightsSeeds", weightsBugs, weightsRuleBugs)
+}
+
 // TestPlantedBugsApply also covers the bugs that only -all-bugs compiles.
 func TestPlantedBugsApply(t *testing.T) {
-	for _, bug := range slices.Concat(promiseBugs, ruleBugs, routingBugs, routingRuleBugs, counterSetBugs, counterSetRuleBugs, invariantBugs, invariantRuleBugs) {
+	for _, bug := range slices.Concat(promiseBugs, ruleBugs, routingBugs, routingRuleBugs, counterSetBugs, counterSetRuleBugs, weightsBugs, weightsRuleBugs, invariantBugs, invariantRuleBugs) {
 		bug.WriteOverlay(t)
 	}
 }

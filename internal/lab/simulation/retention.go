@@ -25,10 +25,14 @@ const (
 const (
 	viewsField schema.FieldID = iota
 	postedField
+	interestsField
 )
 
 var expiringCollection = &schema.Collection{
-	ID: 1, Name: "expiring", Fields: []schema.Field{viewsField: {Name: "views", Type: schema.TypeCounter}, postedField: {Name: "posted", Type: schema.TypeTimestamp}},
+	ID: 1, Name: "expiring", Fields: []schema.Field{
+		viewsField: {Name: "views", Type: schema.TypeCounter}, postedField: {Name: "posted", Type: schema.TypeTimestamp},
+		interestsField: {Name: "interests", Type: schema.TypeWeights, HalfLife: weightsHalfLife},
+	},
 	Retention: &schema.Retention{Field: postedField, MaxAge: maxAge, MinCutoff: math.MinInt64},
 }
 
@@ -77,6 +81,9 @@ func (w *world) sendExpiringOp(target *entity) {
 	}
 	if w.drawBool(0.6) {
 		sent.Changes = append(sent.Changes, operation.Change{Kind: operation.KindSet, Field: postedField, Bytes: schema.TimestampValue(now)})
+	}
+	if w.hasWeights {
+		sent.Changes = append(sent.Changes, expiringIncrement.encode(interestsField, now.UnixMilli(), w.retention.opCount))
 	}
 	p := origin.process
 	p.run(func() {
@@ -158,7 +165,7 @@ func (w *world) computeExpiringEntity(id []byte, vector stream.Vector) (views in
 			continue
 		}
 		isDone[entry.op.Identity], views = true, views+entry.op.Changes[0].Integer
-		if stamp := (crdt.Stamp{Timestamp: entry.Timestamp, Origin: entry.Origin}); len(entry.op.Changes) > 1 && stamp.After(latest) {
+		if stamp := (crdt.Stamp{Timestamp: entry.Timestamp, Origin: entry.Origin}); entry.op.HasChange(operation.KindSet) && stamp.After(latest) {
 			latest, posted = stamp, entry.op.Changes[1].Bytes
 		}
 	}
@@ -169,6 +176,7 @@ func (w *world) computeExpiringEntity(id []byte, vector stream.Vector) (views in
 func (p *process) checkExpiringEntities(id shard.ID) {
 	stored := p.store.shards[id]
 	for _, target := range p.world.history.listEntities(id) {
+		p.checkExpiringWeights(target.id, stored.State)
 		expectedViews, expectedPosted := p.world.computeExpiringEntity(target.id, stored.Applied())
 		actual := stored.Entity(expiringCollection.ID, target.id)
 		if views, posted := actual.Total(viewsField), actual.Field(postedField).Value; views != expectedViews || !bytes.Equal(posted, expectedPosted) {

@@ -25,6 +25,8 @@ const (
 	firstExtendedSeed = 1_000_000_000
 	// firstCounterSetSeed is the lowest seed that also sets counters. Routed seeds do not.
 	firstCounterSetSeed = 2_000_000_000
+	// From firstWeightsSeed to firstRoutedSeed, ops also change a weights field.
+	firstWeightsSeed = 3_000_000_000
 	// firstRoutedSeed is the lowest seed whose clients write through routers.
 	firstRoutedSeed = 1_000_000_000_000
 )
@@ -88,6 +90,7 @@ type world struct {
 	// hasExtendedWorkload adds resends with other batch boundaries.
 	hasExtendedWorkload bool
 	hasCounterSets      bool
+	hasWeights          bool
 	// recovering is the node whose disk lost data that it has not regained. The guarantees cover one at a time.
 	recovering *node
 	// hasReactivatedPair is set once an old disk has made both members of a retired pair consider it active.
@@ -119,7 +122,8 @@ func runWorld(seed uint64, trace io.Writer, script func(*world)) (result Result,
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, digest: xxhash.New(), counts: map[string]int{}}
 	w.retention.isEnabled = seed%retentionSeedInterval == 0 && seed < firstRoutedSeed
 	w.hasExtendedWorkload = seed >= firstExtendedSeed
-	w.hasCounterSets = seed >= firstCounterSetSeed && seed < firstRoutedSeed
+	w.hasCounterSets = seed >= firstCounterSetSeed && seed < firstWeightsSeed
+	w.hasWeights = seed >= firstWeightsSeed && seed < firstRoutedSeed
 	defer func() {
 		result = Result{Fingerprint: w.digest.Sum64(), Counts: w.counts}
 		switch cause := recover().(type) {

@@ -89,6 +89,10 @@ func TestCounterSetSeeds(t *testing.T) {
 	runSeedRange(t, firstCounterSetSeed, []string{"counter set", "duplicate acknowledged", "backlog fetch", "snapshot installed", "pack applied", "reclaim", "handoff"})
 }
 
+func TestWeightsSeeds(t *testing.T) {
+	runSeedRange(t, firstWeightsSeed, []string{"folded weights checked", "cleared weights checked", "duplicate acknowledged", "split", "snapshot installed", "pack applied", "handoff"})
+}
+
 func TestSeeds(t *testing.T) {
 	runSeedRange(t, 0, []string{
 		"acknowledged", "duplicate acknowledged", "outcome_unknown", "op_id_expired", "log replica fetch", "backlog fetch",

@@ -20,6 +20,7 @@ const (
 	registerField
 	setField
 	decayedField
+	weightsField
 )
 
 const (
@@ -35,6 +36,7 @@ var (
 	catalog = &schema.Catalog{OpFormat: schema.LatestOpFormat, Collections: []*schema.Collection{{Fields: []schema.Field{
 		counterField: {Name: "counter", Type: schema.TypeCounter}, registerField: {Type: schema.TypeKeyword}, setField: {Type: schema.TypeSet},
 		decayedField: {Name: "decayed", Type: schema.TypeCounter, HalfLife: halfLife},
+		weightsField: {Name: "weights", Type: schema.TypeWeights, HalfLife: weightsHalfLife},
 	}}, expiringCollection}}
 	setElement = []byte("e")
 )
@@ -95,7 +97,7 @@ func (w *world) delayAttempt(ops []*op, after hlc.Timestamp) {
 func (w *world) createOp(target *entity, after hlc.Timestamp) *op {
 	created := &op{
 		index: len(w.history.ops), entity: target, after: after, createdAt: w.now,
-		amount: w.random.Int64N(1 << 40), isRemove: w.drawBool(0.5),
+		amount: w.random.Int64N(1 << 40), isRemove: w.drawBool(0.5), weights: w.drawWeightsChange(),
 	}
 	created.registerValue = schema.StringValue(schema.TypeKeyword, fmt.Sprint(created.index))
 	w.history.ops, target.ops = append(w.history.ops, created), append(target.ops, created)
@@ -124,6 +126,9 @@ func (o *op) encode(catalogVersion uint64) []byte {
 		encoded.Changes[0].Kind = operation.KindSetCounter
 	case opWithoutID:
 		encoded.WindowMillis, encoded.Identity, encoded.Changes = 0, operation.Identity{}, encoded.Changes[1:3]
+	}
+	if o.changesWeights() {
+		encoded.Changes = append(encoded.Changes, o.encodeWeights())
 	}
 	return encoded.AppendTo(nil)
 }

@@ -25,6 +25,7 @@ from ._requests import (
     Source,
     Viewer,
     Visibility,
+    Weights,
 )
 from ._writer import Writer
 
@@ -58,6 +59,7 @@ __all__ = [
     "TransportError",
     "Viewer",
     "Visibility",
+    "Weights",
     "WriteError",
     "WriteFailure",
     "WriteResult",

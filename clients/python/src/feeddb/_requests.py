@@ -10,9 +10,11 @@ Visibility = Literal["immediate", "eventual"]
 
 
 class Field(TypedDict, total=False):
-    """One field of a collection. Only a set has a ttl. A half_life makes a counter decay."""
+    """One field of a collection. Only a set has a ttl. A half_life makes a counter decay, and weights need one."""
 
-    type: Required[Literal["counter", "set", "keyword", "keywords", "text", "number", "boolean", "timestamp", "json"]]
+    type: Required[
+        Literal["counter", "set", "weights", "keyword", "keywords", "text", "number", "boolean", "timestamp", "json"]
+    ]
     ttl: str
     half_life: str
 
@@ -72,6 +74,13 @@ class DecayedIncrement(TypedDict):
     at: str | datetime
 
 
+class Weights(TypedDict, total=False):
+    """The map of a weights field at a time, which defaults to that of the write. set and initial take it."""
+
+    value: Required[Mapping[str, float]]
+    at: str | datetime
+
+
 class Op(TypedDict, total=False):
     """An atomic change to one entity. None in set clears a register."""
 
@@ -79,8 +88,9 @@ class Op(TypedDict, total=False):
     id: Required[str]
     op_id: str
     set: Mapping[str, object]
-    initial: Mapping[str, int | float | DecayedValue]
+    initial: Mapping[str, int | float | DecayedValue | Weights | Mapping[str, float]]
     increment: Mapping[str, int | DecayedIncrement]
+    increment_weights: Mapping[str, Mapping[str, float]]
     add: Mapping[str, list[str]]
     remove: Mapping[str, list[str]]
     delete: bool
@@ -104,6 +114,8 @@ Source = TypedDict(
         "in": Sequence[Operand],
         "in_viewer": str,
         "text": str,
+        "weighted_by_viewer": str,
+        "weighted_by": Mapping[str, float],
         "boost": float,
         "name": str,
         "max_hits": int,

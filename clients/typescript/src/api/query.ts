@@ -44,6 +44,9 @@ export interface Source {
   in?: readonly Operand[];
   in_viewer?: string;
   text?: string;
+  /** A weights field of the viewer. An item gains boost * clamp(sum of its keys' weights / largest magnitude, -1, 1). */
+  weighted_by_viewer?: string;
+  weighted_by?: Readonly<Record<string, number>>;
   boost?: number;
   /** Returned as the source of each hit that belongs to this source. */
   name?: string;

@@ -14,10 +14,10 @@ export interface Schema {
 }
 
 export interface Field {
-  type: "counter" | "set" | "keyword" | "keywords" | "text" | "number" | "boolean" | "timestamp" | "json";
+  type: "counter" | "set" | "weights" | "keyword" | "keywords" | "text" | "number" | "boolean" | "timestamp" | "json";
   /** The lifetime of a set's elements. */
   ttl?: string;
-  /** Makes a counter decay. */
+  /** Makes a counter decay. A weights field requires it. */
   half_life?: string;
 }
 

@@ -12,6 +12,15 @@ export interface DecayedValue {
   at?: Time;
 }
 
+/** A number for each key of a weights field. */
+export type WeightMap = Readonly<Record<string, number>>;
+
+/** The map that a weights field had at a time, which defaults to that of the write. set and initial take it. */
+export interface Weights {
+  value: WeightMap;
+  at?: Time;
+}
+
 /** An atomic change to one entity. */
 export interface Op {
   collection: string;
@@ -21,11 +30,14 @@ export interface Op {
   /** Assigns registers and the totals of counters. null clears one. */
   set?: Readonly<Record<string, unknown>>;
   /** Assigns the values that counters' increments are added to. */
-  initial?: Readonly<Record<string, Counter | DecayedValue>>;
+  initial?: Readonly<Record<string, Counter | DecayedValue | Weights | WeightMap>>;
   initial_decayed?: Readonly<Record<string, number | DecayedValue>>;
   /** { value: -1, at: likedAt } withdraws what is left of a like from a decayed counter. */
   increment?: Readonly<Record<string, Counter | DecayedValue>>;
   increment_decayed?: Readonly<Record<string, DecayedValue>>;
+  /** Adds to keys of weights fields. */
+  increment_weights?: Readonly<Record<string, WeightMap>>;
+  initial_weights?: Readonly<Record<string, Weights>>;
   add?: Readonly<Record<string, readonly string[]>>;
   remove?: Readonly<Record<string, readonly string[]>>;
   /** Hides the entity until a later restore. */

@@ -64,6 +64,9 @@ func (q *runningQuery) recordAnswer(result *routing.Result) {
 	q.countIf(!result.Missing.IsEmpty(), "answer with missing shards")
 	q.countIf(result.IsFromTopTier && q.plan.Caps.IsSet() && q.plan.SumsBoosts, "proven answer with caps and summed boosts")
 	q.countIf(!result.Missing.IsEmpty() && q.plan.Caps.IsSet(), "answer with caps and missing shards")
+	q.countIf(result.IsFromTopTier && q.plan.HasWeightedSource(), "proven weighted answer")
+	q.countIf(!result.Missing.IsEmpty() && q.plan.HasWeightedSource(), "weighted answer with missing shards")
+	q.countIf(!result.Stale.IsEmpty() && q.plan.HasWeightedSource(), "stale weighted answer")
 	fmt.Fprintln(q.digest, q.now.UnixNano(), result.Missing.Len(), result.Stale.Len(), result.MaxLag, result.IsFromTopTier)
 	q.template.shown = nil
 	for _, hit := range result.Hits {

@@ -60,8 +60,10 @@ func (r *request) findSource(state entityState) (source query.Source, boost floa
 	}
 	slices.SortStableFunc(matched, func(a, b query.Source) int { return cmp.Compare(b.Boost, a.Boost) })
 	for index, added := range matched {
-		if index == 0 || r.plan.SumsBoosts {
-			boost += added.Boost
+		if gain := r.computeGain(added, state); index == 0 || r.plan.SumsBoosts {
+			boost += gain
+		} else {
+			boost = max(boost, gain)
 		}
 	}
 	return matched[0], boost

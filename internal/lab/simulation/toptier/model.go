@@ -86,6 +86,9 @@ func (r *request) matchesCondition(condition query.Condition, state entityState)
 	if condition.FromViewer {
 		condition.Keys = r.getList(condition.ViewerList)
 	}
+	if condition.IsWeighted {
+		condition.Keys = condition.Keys[:len(condition.Keys)/2]
+	}
 	matchesKey := condition.Keys.Contains
 	if condition.Operator == query.OperatorRange {
 		matchesKey = func(key uint64) bool { return condition.Minimum <= key && key <= condition.Maximum }

@@ -26,6 +26,8 @@ const (
 	runTime = 24 * time.Second
 	// The seeds from firstBatchedSeed on have a node for each shard and bursts of queries, so that routers batch their calls.
 	firstBatchedSeed = 1 << 32
+	// From firstWeightedSeed to firstBatchedSeed, some queries have weighted sources.
+	firstWeightedSeed = 1 << 31
 )
 
 var startTime = time.Unix(1e9, 0)
@@ -75,6 +77,9 @@ func Run(seed uint64) (result Result, err error) {
 	}()
 	s.buildCluster()
 	s.startWorkload()
+	if seed >= firstWeightedSeed && !s.isBatched {
+		s.repeatAction(30*time.Millisecond*s.timeScale, s.startWeightedQuery)
+	}
 	if !s.drawOneIn(5) {
 		s.repeatAction(2*time.Second*s.timeScale, s.injectFault)
 	}

@@ -62,6 +62,25 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+func TestSeedsWithWeightedSources(t *testing.T) {
+	t.Parallel()
+	counts := map[string]int{}
+	for seed := range *seedCount / 5 {
+		result, err := Run(firstWeightedSeed + *firstSeed + seed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for kind, count := range result.Counts {
+			counts[kind] += count
+		}
+	}
+	for _, kind := range []string{"proven weighted answer", "weighted answer with missing shards", "stale weighted answer"} {
+		if counts[kind] == 0 {
+			t.Errorf("no seed had the event %q", kind)
+		}
+	}
+}
+
 func TestSeedsWithBatches(t *testing.T) {
 	t.Parallel()
 	var firstWaitCount, laterWaitCount int
