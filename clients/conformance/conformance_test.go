@@ -32,6 +32,7 @@ var cases = []struct {
 }{
 	{"exact_values", checkExactValues},
 	{"scrolling", checkScrolling},
+	{"weights", checkWeights},
 	{"invalid_and_hidden_ops", checkInvalidAndHiddenOps},
 	{"credentials", checkCredentials},
 	{"visibility", checkVisibility},

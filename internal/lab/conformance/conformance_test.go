@@ -43,7 +43,7 @@ func TestConformance(t *testing.T) {
 		{"field types", checkFieldTypes}, {"counters", checkCounters}, {"lifecycle", checkLifecycle}, {"late attempts", checkLateAttempts}, {"invalid writes", checkInvalidWrites},
 		{"hidden ops", checkHiddenOps}, {"increments", checkIncrements},
 		{"matching", checkMatching}, {"ranking", checkRanking}, {"future timestamps", checkFutureTimestamps},
-		{"decayed counters", checkDecayedCounters}, {"rates", checkRates},
+		{"decayed counters", checkDecayedCounters}, {"rates", checkRates}, {"weights", checkWeights}, {"weighted sources", checkWeightedSources},
 		{"text", checkText}, {"invalid queries", checkInvalidQueries},
 		{"viewer lifecycle", checkViewerLifecycle}, {"scrolling", checkScrolling}, {"answer size", checkAnswerSize}, {"long values", checkLongValuesOfEachType},
 		{"composed pages", checkComposedPages}, {"reranked pages", checkRerankedPages}, {"explored pages", checkExploredPages},

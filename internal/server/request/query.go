@@ -51,13 +51,13 @@ type QueryParser struct {
 	returnedKeys     query.KeyList // The content of the cursor, in the order of its pages.
 	keyLists         []byte        // Backs every query.KeyList of the plan.
 	weightEntries    []weights.Entry[float64]
-	acceptsWeights   bool // Every node can execute a weighted source.
+	catalog          *schema.Catalog
 }
 
 // Parse validates body. The result aliases body and is valid until the next call.
 func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int) (*Query, *api.Error) {
 	p.hasher = shard.Hasher{Secret: catalog.Secret, ShardCount: shardCount}
-	p.acceptsWeights = catalog.HasOpFormat4()
+	p.catalog = catalog
 	var collection, includeDeleted, profile, limit, deadline, viewer, sources, filters, exclude, text, ids, stale, fields, pageAfter, cursor, explain jsontree.Value
 	var boostMode, diversity, reranking, explore jsontree.Value
 	if !p.parseBody(body) || !p.bindObject(p.root,

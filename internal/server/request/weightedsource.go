@@ -17,9 +17,9 @@ func (k weightedKeys) isPresent() bool { return k.by.IsPresent() || k.byViewer.I
 
 // readWeightedSource sets the condition of source, whose boost has been read. hasOtherCondition is set if it has "in", "in_viewer" or "text".
 func (p *QueryParser) readWeightedSource(source *query.Source, value, name jsontree.Value, keys weightedKeys, hasOtherCondition bool) {
+	p.requireOpFormat4(keys.by, p.catalog)
+	p.requireOpFormat4(keys.byViewer, p.catalog)
 	switch {
-	case !p.acceptsWeights:
-		p.failf(api.CodeUnknownField, value, `has "weighted_by" or "weighted_by_viewer", which need version 0.4.0 on every node; finish the upgrade first`)
 	case !name.IsPresent():
 		p.failf(api.CodeMissingKey, value, `lacks the key "field", which "weighted_by" and "weighted_by_viewer" require`)
 	case hasOtherCondition || keys.by.IsPresent() == keys.byViewer.IsPresent():

@@ -52,6 +52,7 @@ func writeItems(t *testing.T, router *client.Client) (increments []api.Op) {
 	_, err := router.PutSchema(t.Context(), "videos", definition)
 	assertion.RequireNoError(t, err)
 	definition.Fields["details"] = api.Field{Type: "json"}
+	definition.Fields["related"] = api.Field{Type: "weights", HalfLife: "1h"}
 	_, err = router.PutSchema(t.Context(), "videos", definition)
 	assertion.RequireNoError(t, err)
 	random, noise := rand.NewChaCha8([32]byte{}), make([]byte, 3*chunkSize/itemCount)
@@ -60,7 +61,8 @@ func writeItems(t *testing.T, router *client.Client) (increments []api.Op) {
 		_, _ = random.Read(noise) // It cannot fail.
 		id := fmt.Sprint("v", number)
 		uploads = append(uploads, api.Op{Collection: "videos", ID: id, Set: map[string]any{"details": slices.Clone(noise)}, Add: map[string][]string{"tags": {id}}})
-		increments = append(increments, api.Op{Collection: "videos", ID: id, OpID: client.NewOpID(), Increment: map[string]int64{"views": 7}})
+		increments = append(increments, api.Op{Collection: "videos", ID: id, OpID: client.NewOpID(), Increment: map[string]int64{"views": 7},
+			IncrementWeights: map[string]map[string]float64{"related": {id: 0.5}}})
 	}
 	assertion.RequireNoError(t, router.Write(t.Context(), slices.Concat(uploads, increments, []api.Op{{Collection: "videos", ID: "v0", Delete: true}})...))
 	return increments

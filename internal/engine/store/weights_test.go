@@ -1,0 +1,187 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/model/weights"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+)
+
+var interestsField = schema.FieldID(len(crdttest.Catalog.Collections[0].Fields))
+
+// newWeightsHarness adds a weights field to the first collection. Its references never reclaim, and so never fold.
+func newWeightsHarness(t testing.TB, seed uint64, halfLife time.Duration, options Options) *harness {
+	catalog, first := *crdttest.Catalog, *crdttest.Catalog.Collections[0]
+	first.Fields = append(slices.Clip(first.Fields), schema.Field{Name: "interests", Type: schema.TypeWeights, HalfLife: halfLife})
+	catalog.Collections = []*schema.Collection{&first, catalog.Collections[1]}
+	h := newHarness(t, seed, options)
+	h.options.Catalog, h.options.Directory = &catalog, "weights"
+	assertion.RequireNoError(t, h.reopenStore(h.options.FS))
+	return h
+}
+
+func (h *harness) newWeightsOp(number int, kind weights.Kind, keys ...string) *operation.Op {
+	write := weights.AppendHeader(nil, kind, weights.Undated)
+	for _, key := range keys {
+		write = write.AppendNumber([]byte(key), []float64{1, -1, 0.1, 1e6}[h.Random.IntN(4)])
+	}
+	op := newOp(number, operation.Change{Kind: operation.KindAdd, Field: interestsField, Bytes: write})
+	h.AssignIdentity(op)
+	write.SetIdentity(op.Identity.High, op.Identity.Low)
+	op.WindowMillis = 4000
+	return op
+}
+
+// applyWeightsEntries logs new ops and copies of recent ones at three origins, and applies them in a random order.
+func (h *harness) applyWeightsEntries(count int, recent *[]*operation.Op) {
+	var entries []stream.Entry
+	for range count {
+		h.Now = h.Now.Add(time.Duration(h.Random.IntN(100)) * time.Millisecond)
+		*recent = slices.DeleteFunc(*recent, func(op *operation.Op) bool {
+			return h.Now.UnixMilli()-op.Identity.UnixMilli() >= crdttest.MaxAge.Milliseconds()
+		})
+		number, kind := h.Random.IntN(4), weights.KindIncrement
+		if number > 0 && h.Random.IntN(20) == 0 {
+			kind += weights.Kind(1 + h.Random.IntN(2))
+		}
+		op := h.newWeightsOp(number, kind, fmt.Sprint("common", h.Random.IntN(3)), fmt.Sprint("rare", h.Random.IntN(1000)))
+		switch choice := h.Random.IntN(1000); {
+		case choice == 0:
+			op = &operation.Op{CatalogVersion: op.CatalogVersion, ID: crdttest.FormatID(3), Lifecycle: operation.LifecyclePurge}
+		case choice < 20:
+			op = &operation.Op{CatalogVersion: op.CatalogVersion, ID: crdttest.FormatID(2), Lifecycle: operation.LifecycleDelete}
+		case choice < 300 && len(*recent) > 0:
+			op = (*recent)[h.Random.IntN(len(*recent))]
+		default:
+			*recent = append(*recent, op)
+		}
+		entries = append(entries, h.LogOp(h.Random.IntN(3), op))
+	}
+	assertion.RequireNoError(h.t, h.store.Apply(h.Interleave(h.appendToLog(entries...))))
+}
+
+func (h *harness) compareWeights() error {
+	catalog := h.options.Catalog
+	for id, reference := range h.reference {
+		if digest, err := h.store.Digest(shard.ID(id), h.Now); err != nil || digest != reference.Digest(catalog, h.Now) {
+			return fmt.Errorf("shard %d has another digest than its reference (error %v)", id, err)
+		}
+	}
+	for number := range 4 {
+		id := crdttest.FormatID(number)
+		set := h.reference[shard.ForEntity(id, testShardCount)].Set(0, id, interestsField)
+		expected, err := set.SummarizeField(&shard.Hasher{Secret: catalog.Secret, ShardCount: testShardCount}, nil, &catalog.Collections[0].Fields[interestsField], 0)
+		assertion.RequireNoError(h.t, err)
+		lists, err := h.store.ReadLists(0, id, []schema.FieldID{crdttest.FieldFollows, interestsField}, nil, func() {})
+		if err == query.ErrViewerNotFound && len(set) == 0 {
+			continue
+		}
+		if err != nil || !bytes.Equal(lists[1], expected.Keys) {
+			return fmt.Errorf("entity %s has the lists %x (error %v), expected %x", id, lists, err, expected.Keys)
+		}
+	}
+	return nil
+}
+
+func TestWeightsSurviveFoldingRestartsAndSnapshots(t *testing.T) {
+	for seed, halfLife := range []time.Duration{200 * time.Millisecond, time.Second, time.Hour} {
+		h, snapshots := newWeightsHarness(t, uint64(seed), halfLife, Options{WriteBufferBytes: 8 << (10 + 8*(seed%2))}), map[shard.ID][]byte{}
+		var recent []*operation.Op
+		for step := range 40 {
+			h.applyWeightsEntries(h.Random.IntN(100), &recent)
+			err := h.compareWeights()
+			if err == nil {
+				h.runRandomEvent(snapshots)
+				assertion.RequireNoError(t, h.store.Apply(h.log))
+				err = h.compareWeights()
+			}
+			if err != nil {
+				t.Fatalf("seed %d, step %d: %v", seed, step, err)
+			}
+		}
+		h.reclaimGarbage()
+		assertion.RequireNoError(t, h.compareWeights())
+	}
+}
+
+func (h *harness) measureWeights() setSize {
+	state, target, err := h.store.resolveEntity(0, crdttest.FormatID(0))
+	assertion.RequireNoError(h.t, err)
+	size, err := state.measureSets(&target)
+	assertion.RequireNoError(h.t, err)
+	return size
+}
+
+func TestWeightsKeysDoNotAccumulate(t *testing.T) {
+	const maxBytes = 8 << 10 // 72 half-lives of keys, and the writes that the horizon has not passed.
+	h := newWeightsHarness(t, 1, time.Second, Options{})
+	for step := range 1000 {
+		h.Now = h.Now.Add(time.Second)
+		assertion.RequireNoError(t, h.store.Apply(h.logLater(0, h.newWeightsOp(0, weights.KindIncrement, fmt.Sprint(step)))))
+		if step%100 == 99 {
+			h.reclaimGarbage()
+		}
+	}
+	if size := h.measureWeights(); size.storedBytes > maxBytes {
+		t.Errorf("1,000 keys, one for each half-life, take %d bytes; expected at most %d", size.storedBytes, maxBytes)
+	}
+	assertion.RequireNoError(t, h.store.Apply(h.logLater(0, h.newWeightsOp(0, weights.KindSet))))
+	if size := h.measureWeights(); size.countedBytes > 100 {
+		t.Errorf("%d bytes count toward the limit after a null, expected only that write", size.countedBytes)
+	}
+	h.Now = h.Now.Add(time.Minute)
+	h.reclaimGarbage()
+	if size := h.measureWeights(); size.storedBytes != 0 {
+		t.Errorf("a cleared map takes %d bytes behind the horizon, expected 0", size.storedBytes)
+	}
+}
+
+func TestFullWeightsTakeOnlyASet(t *testing.T) {
+	h := newWeightsHarness(t, 1, time.Hour, Options{})
+	increment := h.newWeightsOp(0, weights.KindIncrement, "cats")
+	assertion.RequireNoError(t, h.store.Apply(h.logLater(0, increment)))
+	entity := crdt.ComputeSeededHash(crdt.AppendKey(nil, 0, increment.ID))
+	for kind, expected := range map[weights.Kind]bool{weights.KindIncrement: true, weights.KindInitial: true, weights.KindSet: false} {
+		h.store.setSizes.recordSize(entity, setSize{storedBytes: api.MaxEntitySetBytes, countedBytes: api.MaxEntitySetBytes})
+		var assessment Assessment // It is not released, because that would measure the real size.
+		if impact := assessment.assessOp(h.store, h.newWeightsOp(0, kind, "dogs").AppendTo(nil)); impact.ExceedsLimit != expected {
+			t.Errorf("kind %#x: impact = %+v, expected ExceedsLimit = %t", kind, impact, expected)
+		}
+	}
+}
+
+// BenchmarkReadWeights is a viewer's lookup after a swipe, which misses the list cache.
+func BenchmarkReadWeights(b *testing.B) {
+	for _, size := range []struct{ keyCount, swipeCount int }{{40, 0}, {100, 0}, {100, 300}, {100, 3000}, {100_000, 300}} {
+		b.Run(fmt.Sprintf("keys=%d/swipes=%d", size.keyCount, size.swipeCount), func(b *testing.B) {
+			h := newWeightsHarness(b, 1, 72*time.Hour, Options{})
+			var keys []string
+			for index := range size.keyCount {
+				keys = append(keys, fmt.Sprint("topic", index))
+			}
+			assertion.RequireNoError(b, h.store.Apply(h.logLater(0, h.newWeightsOp(0, weights.KindInitial, keys...))))
+			for index := range size.swipeCount {
+				h.Now = h.Now.Add(time.Second)
+				assertion.RequireNoError(b, h.store.Apply(h.logLater(0, h.newWeightsOp(0, weights.KindIncrement, keys[index%90:][:3]...))))
+			}
+			h.runCheckpoint()
+			id, lists := crdttest.FormatID(0), []query.KeyList(nil)
+			for b.Loop() {
+				h.store.lists.Remove(crdt.ComputeSeededHash(crdt.AppendKey(nil, 0, id)))
+				lists, _ = h.store.ReadLists(0, id, []schema.FieldID{interestsField}, lists[:0], func() {})
+			}
+		})
+	}
+}
