@@ -16,9 +16,11 @@ import (
 )
 
 var (
-	loadsLive    = flag.Bool("live", false, "fill the node of BenchmarkDense with live writes, as an import does, and not in bulk")
-	writeSeconds = flag.Int("write-seconds", 0, "seconds of the node's share of the peak writes that precede the queries of BenchmarkDense")
-	hasRate      = flag.Bool("rate", true, "give the node of BenchmarkDense the rate profile, which its For You pages need")
+	loadsLive         = flag.Bool("live", false, "fill the node of BenchmarkDense with live writes, as an import does, and not in bulk")
+	writeSeconds      = flag.Int("write-seconds", 0, "seconds of the node's share of the peak writes that precede the queries of BenchmarkDense")
+	scrolledPageCount = flag.Int("pages", 4, "pages of a scroll, of which each For You query of BenchmarkDense asks for one")
+	denseQueryCount   = flag.Int("queries", 1000, "distinct queries of each case of BenchmarkDense")
+	hasRate           = flag.Bool("rate", true, "give the node of BenchmarkDense the rate profile, which its For You pages need")
 )
 
 const (
@@ -100,6 +102,7 @@ func (n *benchmarkNode) listDenseFeedCases() []queryCase {
 		return queryCase{name, func(random *workload.Random) *nodeQuery {
 			feed := n.drawFeed(random)
 			n.composeFeed(feed, mix, workload.LikeRateProfile.Name)
+			n.scrollFeed(feed, int(random.Uint32N(uint32(*scrolledPageCount))))
 			feed.scope.Limit = limit
 			return feed
 		}}
@@ -123,9 +126,29 @@ func (n *benchmarkNode) listDenseFeedCases() []queryCase {
 	if *hasRate {
 		cases = append(cases,
 			compose("for-you", workload.MixFavorites, nodeForYouLimit), compose("for-you-first-call", workload.MixFavorites, workload.FeedLimit),
-			compose("for-you-topics", workload.MixEachTopic, nodeForYouLimit), compose("for-you-topics-first-call", workload.MixEachTopic, workload.FeedLimit))
+			compose("for-you-topics", workload.MixEachTopic, nodeForYouLimit), compose("for-you-topics-first-call", workload.MixEachTopic, workload.FeedLimit),
+			compose("for-you-topics-refetch", workload.MixEachTopic, 2*workload.FeedLimit))
 	}
 	return cases
+}
+
+// scrollFeed excludes the hits of the first pageCount pages of a feed with caps.
+func (n *benchmarkNode) scrollFeed(feed *nodeQuery, pageCount int) {
+	var shown []uint64
+	var counter query.PageCounter
+	for range pageCount {
+		var hits query.Hits
+		if err := n.index.Search(&feed.plan, feed.scope, &hits); err != nil {
+			n.Fatal(err)
+		}
+		counter.Reset(&feed.plan.Caps, workload.FeedLimit)
+		for cursor := hits.NewCursor(); cursor.Next() && !counter.IsFull(); {
+			if tag, _, _ := feed.plan.Caps.CutTag(cursor.JSON); counter.AddHit(tag) {
+				shown = append(shown, n.computeKey(cursor.ID))
+			}
+		}
+		feed.plan.ExcludedIDs = query.NewKeyList(shown...)
+	}
 }
 
 // applyPeakWrites applies the node's share of the peak writes of some seconds without pauses, and searches meanwhile.
@@ -182,7 +205,10 @@ func BenchmarkDense(b *testing.B) {
 	node := newDenseNode(b)
 	for _, benchmarked := range append(node.listDenseSearchCases(), node.listDenseFeedCases()...) {
 		b.Run(benchmarked.name, func(b *testing.B) {
-			queries, checksum := node.drawQueries(benchmarked.draw, 5000), xxhash.New()
+			queries, checksum, random := make([]*nodeQuery, *denseQueryCount), xxhash.New(), node.NewRandom(1)
+			for index := range queries {
+				queries[index] = benchmarked.draw(&random)
+			}
 			var meter queryMeter
 			for start := time.Now(); meter.count < checkedCount || time.Since(start) < time.Second; { // Heads grow meanwhile.
 				meter.runQuery(node, queries[meter.count%len(queries)])
