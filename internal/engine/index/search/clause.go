@@ -14,6 +14,7 @@ type clause struct {
 	lists      []segment.List
 	listMemory [1]segment.List // Holds lists while that is short.
 	isNegated  bool
+	isOptional bool   // It only saves the rows of ranks that a search would reject.
 	timer      *timer // Of the search.
 	count      int    // An estimate of the number of ranks.
 	// postings is the whole set if that is one sparse list.

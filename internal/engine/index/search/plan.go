@@ -1,6 +1,7 @@
 package search
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -145,12 +146,23 @@ func isScanCheaper(nanoseconds int, candidateCount float64) bool {
 
 // addTermLists adds the lists of a condition's keys to a clause.
 func (s *searcher) addTermLists(added *clause, plan *segmentPlan, condition *condition) {
-	terms := s.findTerms(plan, condition)
-	for _, term := range terms {
-		plan.segment.PrefetchList(term)
+	for _, list := range s.findLists(plan, condition) {
+		added.lists = append(added.lists, list)
 	}
-	for _, term := range terms {
-		added.lists = append(added.lists, plan.segment.List(term))
+}
+
+// findLists iterates over the keys of a condition that findTerms finds, with their lists.
+func (s *searcher) findLists(plan *segmentPlan, condition *condition) iter.Seq2[uint64, segment.List] {
+	return func(yield func(uint64, segment.List) bool) {
+		terms := s.findTerms(plan, condition)
+		for _, term := range terms {
+			plan.segment.PrefetchList(term)
+		}
+		for index, term := range terms {
+			if !yield(s.termKeys[index], plan.segment.List(term)) {
+				return
+			}
+		}
 	}
 }
 
@@ -162,7 +174,7 @@ func (p *segmentPlan) isSkipped(key uint64) bool {
 // findTerms returns the dictionary entries of a condition's keys, except skipped ones. The result is valid until the next call.
 func (s *searcher) findTerms(plan *segmentPlan, condition *condition) []*segment.Term {
 	target, field, terms := plan.segment.Segment, condition.field.ID, s.terms[:0]
-	plan.lookupCount += condition.keys.Len()
+	plan.lookupCount, s.termKeys = plan.lookupCount+condition.keys.Len(), s.termKeys[:0]
 	s.timer.chargeTime(condition.keys.Len() * lookupNanoseconds)
 	for keys := range slices.Chunk(condition.keys, 8*2*maxBatchLength) {
 		for index := range keys.Len() {
@@ -171,7 +183,7 @@ func (s *searcher) findTerms(plan *segmentPlan, condition *condition) []*segment
 		for index := range keys.Len() {
 			key := entity.TermKey(field, keys.At(index))
 			if term := target.FindTerm(key); term != nil && (len(plan.skippedTerms) == 0 || !plan.isSkipped(key)) {
-				terms = append(terms, term)
+				terms, s.termKeys = append(terms, term), append(s.termKeys, keys.At(index))
 			}
 		}
 	}

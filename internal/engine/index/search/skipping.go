@@ -22,7 +22,7 @@ const (
 	// maxProbedValues is the number of lists whose probes cost about as much as a row. The values of the best hits are the most frequent.
 	maxProbedValues = 32
 
-	fullValueBits = 6
+	fullValueBits = 8
 )
 
 // skipper is what the traversal of one group knows about the entities that cannot enter its result.
@@ -78,9 +78,15 @@ func (t *fullValueTable) excludesEntry(run *head.Run, index int, bound float64) 
 	if index >= len(run.ValueKeys) {
 		return false
 	}
-	key := run.ValueKeys[index]
-	entry := &t[key>>(64-fullValueBits)]
-	return entry.key == key && key != 0 && bound < entry.score
+	return bound < t.findMinScore(run.ValueKeys[index])
+}
+
+// findMinScore returns a score below which the cap of the value with key rejects every entity. It may be -Inf.
+func (t *fullValueTable) findMinScore(key uint64) float64 {
+	if entry := &t[key>>(64-fullValueBits)]; entry.key == key && key != 0 {
+		return entry.score
+	}
+	return math.Inf(-1)
 }
 
 // hasFullValue is excludesEntry for a candidate. It is false for one from a segment.
@@ -197,6 +203,7 @@ func (s *searcher) planSkippedTerms(plan *segmentPlan) {
 	}
 	s.timer.chargeTime(len(plan.skippedTerms) * lookupNanoseconds)
 	skipped := s.newClause(true)
+	skipped.isOptional = true
 	for _, key := range plan.skippedTerms {
 		if term := plan.segment.FindTerm(key); term != nil {
 			skipped.lists = append(skipped.lists, plan.segment.List(term))

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/simd"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -18,17 +19,16 @@ func (s *searcher) queueSumScan(plan *segmentPlan) bool {
 	if s.matcher.keyCount > maxEnumeratedKeys || matchCount*summedCandidateNanoseconds < float64(s.matcher.keyCount*lookupNanoseconds) {
 		return false
 	}
-	required, isExact := s.planGroupRanks(plan)
-	if !isExact {
+	scan := s.sumScans.allocate()
+	scan.reset(s.matcher.testedBoost, s.sources.maxBoost, plan.postingBits)
+	if !s.planGroupRanks(scan, plan) {
 		return false
 	}
 	candidateRate := plan.matchRate
-	if required != nil {
-		required.finish(int(plan.rankCount))
-		candidateRate *= float64(required.count) / float64(plan.rankCount)
+	if scan.hasGroup {
+		candidateRate *= min(float64(scan.group.rankCount)/float64(plan.rankCount), 1)
 	}
-	scan := s.sumScans.allocate()
-	s.planAddends(scan, plan, required)
+	s.planAddends(scan, plan)
 	if !scan.finish(plan.segment.WordCount()) || !scan.isCheaperThanRows(candidateRate) {
 		return false
 	}
@@ -42,54 +42,77 @@ func (s *searcher) queueSumScan(plan *segmentPlan) bool {
 	return true
 }
 
-// planGroupRanks returns the ranks that match a source of the current group, or nil for all ranks.
-// isExact is false if posting lists cannot tell them.
-func (s *searcher) planGroupRanks(plan *segmentPlan) (ranks *clause, isExact bool) {
+// planGroupRanks gives scan the ranks that match a source of the current group, unless all do. It returns false if posting lists cannot tell them.
+func (s *searcher) planGroupRanks(scan *sumScan, plan *segmentPlan) (isExact bool) {
 	if !math.IsInf(s.sources.catchAllBoost, -1) {
-		return nil, true
+		return true
 	}
 	if slices.ContainsFunc(s.sources.conditions, func(source condition) bool { return !source.field.HasTerms() }) {
-		return nil, false
+		return false
 	}
-	ranks = s.newClause(false)
+	scan.hasGroup = true
 	for index := range s.sources.conditions {
-		s.addTermLists(ranks, plan, &s.sources.conditions[index])
+		source := &s.sources.conditions[index]
+		for key, list := range s.findLists(plan, source) {
+			if source.field != s.top.valueField {
+				key = 0
+			}
+			scan.group.addList(valueList{list, key}, plan.segment.WordCount())
+		}
 	}
-	return ranks, true
+	return true
 }
 
-// planAddends resets scan to the sources that an entity of the current group can match. required is the result of planGroupRanks.
-func (s *searcher) planAddends(scan *sumScan, plan *segmentPlan, required *clause) {
+// planAddends gives scan the sources that an entity of the current group can match.
+func (s *searcher) planAddends(scan *sumScan, plan *segmentPlan) {
 	m, positions := &s.matcher, s.current.positions
-	scan.reset(m.testedBoost, s.sources.maxBoost)
-	scan.required = required
 	for index, position := range m.positions {
 		source, boost := &m.conditions[index], s.getSource(position).Boost
 		switch {
 		case position < positions[0] || boost == 0 || source.operator == query.OperatorText:
 		case !source.field.HasTerms():
 			scan.minBoost += max(boost, 0)
-		case position == positions[0] && len(positions) == 1: // Every rank of required has it.
+		case position == positions[0] && len(positions) == 1: // Every rank of the group has it.
 			scan.minBoost += boost
+		case boost > 0 && source.hasDisjointLists():
+			for key, list := range s.findLists(plan, source) {
+				scan.addends.addList(addendList{List: list, key: key, boost: boost, field: source.field.ID}, s.getMaxValues(source.field))
+			}
 		default:
 			ranks := s.newClause(false)
 			s.addTermLists(ranks, plan, source)
-			scan.addBoost(ranks, source.field.Type != schema.TypeKeywords, boost)
+			scan.deferBoost(ranks, boost)
 		}
+	}
+}
+
+// hasDisjointLists reports whether no entity has two of the condition's keys.
+func (c *condition) hasDisjointLists() bool {
+	return c.field.Type != schema.TypeKeywords || c.keys.Len() == 1
+}
+
+// getMaxValues returns the number of keys that an entity other than an outlier can have in field.
+func (s *searcher) getMaxValues(field *entity.Field) int {
+	switch count := s.valueCounts[field.ID]; {
+	case field.Type != schema.TypeKeywords:
+		return 1
+	case count == math.MaxUint8:
+		return math.MaxInt32
+	default:
+		return max(int(count), 1)
 	}
 }
 
 // proposeSums advances a cursor with a sumScan by one window.
 func (s *searcher) proposeSums(cursor *cursor) {
-	start, earlierCount, scratch := int(cursor.nextRank/64), s.proposed.count(), &s.scratch
-	words := scratch.words[:min(cursor.chunkLength, cursor.segment.WordCount()-start)]
-	cursor.intersectWords(words, start)
-	assumedWeight, nanoseconds := cursor.sums.selectRanks(words, start, cursor.segment.Bound(cursor.nextRank), s.top.threshold, &scratch.sumScratch)
+	earlierCount, scratch := s.proposed.count(), &s.scratch
+	window, nanoseconds := cursor.sums.readWindow(cursor, s.top.threshold, &s.skipper.fullValues, scratch)
+	start, words := window.start, window.words
 	s.timer.chargeTime(nanoseconds)
 	for offset := 0; offset < len(words); {
 		count, readCount := simd.ListBits(scratch.ranks[:], words[offset:], uint32(64*(start+offset)), 3*maxTargetMatchCount)
 		for _, rank := range s.filterByCounters(cursor, scratch.ranks[:count]) {
-			sum := simd.AddSaturating(scratch.sums[int(rank)-64*start], assumedWeight)
+			sum := simd.AddSaturating(window.sums[rank-window.getFirstRank()], window.assumedWeight)
 			s.proposed.add(candidate{cursor.segment.Bound(rank) + cursor.sums.getBoost(sum), rank, cursor.index})
 		}
 		offset += readCount

@@ -11,9 +11,13 @@ import (
 const (
 	// A window of a sumScan has from minWindowWords to maxWindowWords words of 64 ranks. Its sums stay in the first-level cache.
 	minWindowWords = 4
-	maxWindowWords = 256
+	maxWindowWords = 512
 	// A window grows only while it has fewer than maxWindowMatches matches, because evaluating them raises the threshold.
 	maxWindowMatches = 64
+	// With more than one rank in minWordsPerProbe words, probes touch most cache lines of a bitmap.
+	minWordsPerProbe = 8
+
+	bitmapNanosecondsPerWord, sumsNanosecondsPerWord = 1, 2
 )
 
 // sumScan finds the ranks of a segment whose summed boosts can reach a threshold.
@@ -27,15 +31,40 @@ const (
 // A set of several overlapping lists needs their union. Far down the ranking so few ranks pass without it that reading
 // their rows costs less, so such sets are deferred: a window first assumes that every rank is in them.
 //
-// Invariant: an entity with the sum s has a boost of at most getBoost(s).
+// Invariant: an entity that can reach the threshold, and has the sum s, has a boost of at most getBoost(s).
 type sumScan struct {
-	addends, deferred []addend
-	// required, unless it is nil, contains every rank that the scan must propose. It is deferred too.
-	required *clause
+	addends  addendSet
+	deferred []deferredSet
+	// group, if hasGroup is set, contains every rank that the scan must propose. It is deferred too.
+	group    groupRanks
+	hasGroup bool
 	// A sum of 0 stands for minBoost, each further unit adds unitBoost, and a saturated sum stands for maxBoost.
 	minBoost, unitBoost, maxBoost float64
 	deferredWeight                uint8
 	addendsCost, deferredCost     windowCost
+}
+
+// deferredSet is a set of ranks that have a boost.
+type deferredSet struct {
+	ranks  *clause
+	boost  float64 // Positive.
+	weight uint8
+}
+
+// sumWindow is the part of a segment that one step of a sumScan reads.
+type sumWindow struct {
+	start int      // The index of its first word in the segment's bitmaps.
+	words []uint64 // The ranks that may still match.
+	sums  []uint8  // For each rank. That of a rank in words is valid, and lacks assumedWeight.
+	// assumedWeight stands for the deferred sets, unless those have been added.
+	assumedWeight uint8
+}
+
+func (w *sumWindow) getFirstRank() uint32 { return uint32(64 * w.start) }
+
+type sumScratch struct {
+	sums         [64 * maxWindowWords]uint8
+	union, spare [maxWindowWords]uint64
 }
 
 // windowCost estimates the time that reading some lists takes.
@@ -44,15 +73,13 @@ type windowCost struct {
 	nanosecondsPerWord float64
 }
 
-func (c *windowCost) addLists(ranks *clause, wordCount int) {
-	const bitmapNanosecondsPerWord = 1
-	c.listCount += len(ranks.lists)
-	for index := range ranks.lists {
-		if list := &ranks.lists[index]; list.Bitmap != nil {
-			c.nanosecondsPerWord += bitmapNanosecondsPerWord
-		} else {
-			c.nanosecondsPerWord += float64(list.Count) * postingNanoseconds / float64(wordCount)
-		}
+// addList adds a list of a segment of wordCount words.
+func (c *windowCost) addList(list *segment.List, wordCount int) {
+	c.listCount++
+	if list.Bitmap != nil {
+		c.nanosecondsPerWord += bitmapNanosecondsPerWord
+	} else {
+		c.nanosecondsPerWord += float64(list.Count) * postingNanoseconds / float64(wordCount)
 	}
 }
 
@@ -60,68 +87,61 @@ func (c *windowCost) estimateNanoseconds(wordCount int) int {
 	return c.listCount*probeNanoseconds + int(c.nanosecondsPerWord*float64(wordCount))
 }
 
-// addend is a set of ranks that have a boost.
-type addend struct {
-	ranks  *clause
-	boost  float64 // Positive.
-	weight uint8   // In units, rounded up.
-}
-
-type sumScratch struct {
-	sums  [64 * maxWindowWords]uint8
-	union [maxWindowWords]uint64
+// isCheaperThanRows reports whether reading the lists costs less than the rows of a window's ranks.
+func (c *windowCost) isCheaperThanRows(window *sumWindow) bool {
+	return c.listCount > 0 && c.estimateNanoseconds(len(window.words)) < simd.CountBits(window.words)*summedCandidateNanoseconds
 }
 
 // reset starts a scan of entities that have constantBoost beside that of the addends, and at most maxBoost in all.
-// constantBoost includes a margin for rounding errors.
-func (c *sumScan) reset(constantBoost, maxBoost float64) {
-	*c = sumScan{addends: c.addends[:0], deferred: c.deferred[:0], minBoost: constantBoost, maxBoost: maxBoost}
+// constantBoost includes a margin for rounding errors. filterBits is part of the posting of every match.
+func (c *sumScan) reset(constantBoost, maxBoost float64, filterBits uint32) {
+	c.addends.reset(filterBits)
+	c.group.reset()
+	c.deferred, c.hasGroup, c.minBoost, c.maxBoost = c.deferred[:0], false, constantBoost, maxBoost
+	c.deferredWeight, c.addendsCost, c.deferredCost = 0, windowCost{nanosecondsPerWord: sumsNanosecondsPerWord}, windowCost{}
 }
 
-// addBoost gives boost to the union of the lists of ranks. isDisjoint promises that no rank is in two of them.
-// A negative boost is given to all ranks, and returned to the others.
-func (c *sumScan) addBoost(ranks *clause, isDisjoint bool, boost float64) {
-	switch {
-	case len(ranks.lists) == 0:
-	case boost < 0:
-		ranks.isNegated, c.minBoost = true, c.minBoost+boost
-		c.deferred = append(c.deferred, addend{ranks: ranks, boost: -boost})
-	case isDisjoint || len(ranks.lists) == 1:
-		c.addends = append(c.addends, addend{ranks: ranks, boost: boost})
-	default:
-		c.deferred = append(c.deferred, addend{ranks: ranks, boost: boost})
+// deferBoost gives boost to the union of the lists of ranks. A negative boost is given to all ranks, and returned to the others.
+func (c *sumScan) deferBoost(ranks *clause, boost float64) {
+	if len(ranks.lists) == 0 {
+		return
 	}
+	if boost < 0 {
+		ranks.isNegated, c.minBoost = true, c.minBoost+boost
+	}
+	c.deferred = append(c.deferred, deferredSet{ranks: ranks, boost: math.Abs(boost)})
 }
 
 // finish assigns the weights in a segment of wordCount words, and reports whether the sums can tell entities apart.
 func (c *sumScan) finish(wordCount int) bool {
 	c.unitBoost = (c.maxBoost - c.minBoost) / (math.MaxUint8 - 1)
-	if len(c.addends)+len(c.deferred) == 0 || !(c.unitBoost > 0) || math.IsInf(c.unitBoost, 0) {
+	hasUnits := c.unitBoost > 0 && !math.IsInf(c.unitBoost, 0)
+	if !hasUnits || (c.addends.isEmpty() && len(c.deferred) == 0) {
 		return false
 	}
-	const sumsNanosecondsPerWord = 3
-	c.addendsCost.nanosecondsPerWord = sumsNanosecondsPerWord
-	c.assignWeights(c.addends, &c.addendsCost, wordCount)
-	c.deferredWeight = c.assignWeights(c.deferred, &c.deferredCost, wordCount)
-	if c.required != nil {
-		c.deferredCost.addLists(c.required, wordCount)
+	for index := range c.addends.sparse {
+		c.addendsCost.addList(&c.addends.sparse[index].List, wordCount)
+	}
+	c.addends.finish(c.computeWeight)
+	for index := range c.deferred {
+		set := &c.deferred[index]
+		set.weight = c.computeWeight(set.boost)
+		c.deferredWeight = simd.AddSaturating(c.deferredWeight, set.weight)
+		for index := range set.ranks.lists {
+			c.deferredCost.addList(&set.ranks.lists[index], wordCount)
+		}
 	}
 	return true
 }
 
-func (c *sumScan) assignWeights(addends []addend, cost *windowCost, wordCount int) (totalWeight uint8) {
-	for index := range addends {
-		added := &addends[index]
-		added.weight = uint8(min(math.Floor(added.boost/c.unitBoost)+1, math.MaxUint8))
-		totalWeight = simd.AddSaturating(totalWeight, added.weight)
-		cost.addLists(added.ranks, wordCount)
-	}
-	return totalWeight
+// computeWeight returns a boost in units, rounded up.
+func (c *sumScan) computeWeight(boost float64) uint8 {
+	return uint8(min(math.Floor(boost/c.unitBoost)+1, math.MaxUint8))
 }
 
 // isCheaperThanRows reports whether the scan costs less than reading the rows of candidateRate of the ranks.
 func (c *sumScan) isCheaperThanRows(candidateRate float64) bool {
-	nanoseconds := c.addendsCost.estimateNanoseconds(maxWindowWords) + c.deferredCost.estimateNanoseconds(maxWindowWords)
+	nanoseconds := c.addendsCost.estimateNanoseconds(maxWindowWords) + c.deferredCost.estimateNanoseconds(maxWindowWords) + c.group.cost.estimateNanoseconds(maxWindowWords)
 	return float64(nanoseconds) < 64*maxWindowWords*candidateRate*summedCandidateNanoseconds
 }
 
@@ -132,57 +152,80 @@ func (c *sumScan) getBoost(sum uint8) float64 {
 	return c.maxBoost
 }
 
-// selectRanks clears the bits of words whose ranks cannot reach threshold from baseBound. The first word has the index
-// start, which never falls from one call to the next. The sum of a rank is that in scratch, plus assumedWeight.
-func (c *sumScan) selectRanks(words []uint64, start int, baseBound, threshold float64, scratch *sumScratch) (assumedWeight uint8, nanoseconds int) {
-	sums, union := scratch.sums[:64*len(words)], scratch.union[:len(words)]
-	clear(sums)
-	for index := range c.addends {
-		c.addends[index].addWeights(sums, start)
-	}
+// findMinSum returns the lowest sum with which a rank can get from baseBound to threshold, beside assumedWeight.
+func (c *sumScan) findMinSum(baseBound, threshold float64, assumedWeight uint8) uint8 {
 	minSum := uint8(sort.Search(math.MaxUint8, func(sum int) bool { return baseBound+c.getBoost(uint8(sum)) >= threshold }))
-	simd.KeepAtLeast(words, sums, minSum-min(c.deferredWeight, minSum))
-	nanoseconds, deferredNanoseconds := c.addendsCost.estimateNanoseconds(len(words)), c.deferredCost.estimateNanoseconds(len(words))
-	if simd.CountBits(words)*summedCandidateNanoseconds <= deferredNanoseconds {
-		return c.deferredWeight, nanoseconds
-	}
-	if c.required != nil {
-		c.required.fillWords(union, start)
-		simd.Intersect(words, words, union)
-	}
-	for _, added := range c.deferred {
-		added.ranks.fillWords(union, start)
-		simd.AddWeight(sums, union, added.weight)
-	}
-	simd.KeepAtLeast(words, sums, minSum)
-	return 0, nanoseconds + deferredNanoseconds
+	return minSum - min(assumedWeight, minSum)
 }
 
-// addWeights adds the weight to the sums of each list's ranks in the window whose first word has the index start.
-func (a *addend) addWeights(sums []uint8, start int) {
-	wordCount := len(sums) / 64
-	for index := range a.ranks.lists {
-		switch list := &a.ranks.lists[index]; {
-		case int(list.Head/64) >= start+wordCount:
-		case list.Bitmap != nil:
-			simd.AddWeight(sums, list.Bitmap[start:][:wordCount], a.weight)
-		default:
-			skipPostings(list, uint32(64*start))
-			consumePostings(list, addToSums(sums, list.Postings, uint32(64*start), a.weight))
-		}
+// readWindow returns the next window of source, with the ranks that can reach threshold and that the caps of fullValues admit.
+func (c *sumScan) readWindow(source *cursor, threshold float64, fullValues *fullValueTable, scratch *chunkScratch) (window sumWindow, nanoseconds int) {
+	start, baseBound := int(source.nextRank/64), source.segment.Bound(source.nextRank)
+	wordCount := min(source.chunkLength, source.segment.WordCount()-start)
+	window = sumWindow{start, scratch.words[:wordCount], scratch.sums[:64*wordCount], c.deferredWeight}
+	union, spare := scratch.union[:wordCount], scratch.spare[:wordCount]
+
+	c.addends.raiseMinSum(c.findMinSum(baseBound, threshold, window.assumedWeight))
+	nanoseconds = wordCount*sumsNanosecondsPerWord + c.selectByAddends(&window, source, scratch)
+	if c.hasGroup && c.group.cost.isCheaperThanRows(&window) {
+		c.group.keepMembers(&window, func(valueKey uint64) (uint8, bool) {
+			minScore := fullValues.findMinScore(valueKey)
+			if minScore <= threshold {
+				return 0, true
+			}
+			return c.findMinSum(baseBound, minScore, c.deferredWeight), baseBound+c.maxBoost >= minScore
+		}, union, spare)
+		nanoseconds += c.group.cost.estimateNanoseconds(wordCount)
 	}
+	if c.deferredCost.isCheaperThanRows(&window) {
+		for _, set := range c.deferred {
+			set.ranks.fillWords(union, start)
+			simd.AddWeight(window.sums, union, set.weight)
+		}
+		window.assumedWeight = 0
+		simd.KeepAtLeast(window.words, window.sums, c.findMinSum(baseBound, threshold, 0))
+		nanoseconds += c.deferredCost.estimateNanoseconds(wordCount)
+	}
+	return window, nanoseconds
 }
 
-// addToSums adds weight for the first postings, as far as sums reaches from firstRank, and returns their number.
-//
-//go:noinline
-func addToSums(sums []uint8, postings []uint32, firstRank uint32, weight uint8) int {
-	for count, posting := range postings {
-		offset := int(posting&segment.RankMask - firstRank)
-		if uint(offset) >= uint(len(sums)) {
-			return count
+// selectByAddends sets the sums of a window, and its words to the unread ranks of source that reach the minimum sum of the addends.
+func (c *sumScan) selectByAddends(window *sumWindow, source *cursor, scratch *chunkScratch) (nanoseconds int) {
+	clear(window.sums)
+	clear(window.words)
+	needsSparseList := c.addends.needsSparseList()
+	nanoseconds = c.addends.addSparseLists(window, needsSparseList)
+	if needsSparseList {
+		window.words[0] &= math.MaxUint64 << (source.nextRank % 64)
+		maxCount := len(window.words) / minWordsPerProbe
+		if count, _ := simd.ListBits(scratch.ranks[:], window.words, window.getFirstRank(), maxCount); count <= maxCount {
+			c.probeRanks(window, source, scratch.ranks[:count])
+			return nanoseconds + count*(1+len(c.addends.dense))*probeNanoseconds
 		}
-		sums[offset] = simd.AddSaturating(sums[offset], weight)
 	}
-	return len(postings)
+	source.intersectWords(window.words, window.start)
+	nanoseconds += c.addends.addBitmaps(window)
+	simd.KeepAtLeast(window.words, window.sums, c.addends.minSum)
+	return nanoseconds
+}
+
+// probeRanks completes the sums of the ranks in a window's words, and removes those that fail the minimum or a clause of source.
+func (c *sumScan) probeRanks(window *sumWindow, source *cursor, ranks []uint32) {
+	c.addends.prefetchBitmaps(ranks)
+	removeRank := func(rank uint32) { window.words[int(rank/64)-window.start] &^= 1 << (rank % 64) }
+	for _, filter := range source.clauses {
+		if filter.isOptional || len(ranks) == 0 {
+			continue
+		}
+		bitmap := filter.getBitmap(window.start+len(window.words), source.segment.WordCount())
+		for _, rank := range ranks {
+			window.words[int(rank/64)-window.start] &^= 1 << (rank % 64) &^ bitmap[rank/64]
+		}
+	}
+	for _, rank := range ranks {
+		sum := &window.sums[rank-window.getFirstRank()]
+		if *sum = c.addends.probeBitmaps(*sum, rank); *sum < c.addends.minSum {
+			removeRank(rank)
+		}
+	}
 }

@@ -26,6 +26,7 @@ type traversal struct {
 	cursors  pool[cursor]
 	sumScans pool[sumScan]
 	terms    []*segment.Term
+	termKeys []uint64 // Of the last result of findTerms, as its condition has them.
 	// A candidate waits in proposed until no task has a higher bound. Then, unless it is excluded,
 	// it waits in eligible until there are enough to fill the result.
 	proposed proposals
