@@ -85,6 +85,8 @@ type NodeStatus struct {
 	Reachable   bool     `json:"reachable"`
 	Error       string   `json:"error,omitempty"`
 	RoundTripMS float64  `json:"round_trip_ms"`
+	// Slow marks a reachable node that answers much more slowly than the others of its region.
+	Slow bool `json:"slow,omitzero"`
 	// Breaker is the router's circuit breaker for a storage node: closed, open or recovering.
 	Breaker string         `json:"breaker,omitempty"`
 	Storage *StorageStatus `json:"storage,omitempty"` // Set for a reachable storage node.

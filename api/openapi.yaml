@@ -841,6 +841,7 @@ components:
         reachable: {type: boolean}
         error: {type: string}
         round_trip_ms: {type: number}
+        slow: {type: boolean, description: The node answers much more slowly than the others of its region.}
         breaker: {type: string, enum: [closed, open, recovering]}
         storage: {$ref: "#/components/schemas/StorageStatus"}
         traffic: {$ref: "#/components/schemas/Traffic"}

@@ -124,6 +124,7 @@ func (r *Router) GetStatus() api.Status {
 		})
 	}
 	calls.Wait()
+	r.markSlowNodes(status.Nodes)
 	status.Healthy = state.CheckRestore() == nil && !slices.ContainsFunc(status.Nodes, func(node api.NodeStatus) bool { return !node.Reachable })
 	for index := range state.Map.Regions {
 		region := summarizeRegion(state.Map, index, replies)

@@ -17,6 +17,9 @@ func (p *Printer) PrintStatus(status *api.Status) {
 		if node.Reachable {
 			state, roundTrip = "up", formatMilliseconds(node.RoundTripMS)
 		}
+		if node.Slow {
+			state = "SLOW"
+		}
 		nodes = append(nodes, []string{node.ID, node.Region, strings.Join(node.Roles, ","), state, roundTrip, describeNode(&node)})
 	}
 	p.PrintTable(nodes)

@@ -126,6 +126,8 @@ func TestPageOfLocalCluster(t *testing.T) {
 	p.waitForVisibleCount("#run", 0)
 
 	checkQueryForm(p, cluster)
+	checkAnswerDetails(p, cluster)
+	checkSlowNode(p, cluster)
 	checkNodeFaults(p, cluster)
 	checkPartition(p)
 	checkRouterOutage(p, cluster)
@@ -165,13 +167,36 @@ func checkQueryForm(p page, cluster *localcluster.Cluster) {
 	p.waitForVisibleCount("#hits img", 0)
 }
 
+func checkAnswerDetails(p page, cluster *localcluster.Cluster) {
+	caption := strings.Repeat("long ", 60) + "end"
+	assertion.RequireNoError(p.t, clustertest.NewClient(p.t, cluster, "a").Write(p.t.Context(), api.Op{Collection: "videos", ID: "long", Set: map[string]any{"caption": caption}}))
+	p.editRequest(`{"collection": "videos", "rank_profile": "top", "deadline_ms": 5000, "explain": true, "viewer": {"collection": "videos", "id": "nobody"},
+		"sources": [{"name": "everything"}], "text": "end"}`)
+	p.runQueryUntil("The viewer was not found")
+	p.waitForText("#hits", "everything")
+	p.waitForText("#explain", "a-storage-")
+	p.waitForText("#hits", caption)
+	p.waitUntil("[...document.querySelectorAll('#hits td')].every(cell => cell.scrollWidth <= cell.clientWidth)")
+	p.editRequest(`{"collection": "videos", "rank_profile": "top", "deadline_ms": 5000}`)
+}
+
+func checkSlowNode(p page, cluster *localcluster.Cluster) {
+	assertion.RequireNoError(p.t, cluster.SetJitter("a-storage-1", 100*time.Millisecond))
+	p.waitForText("#health", "a-storage-1 slow")
+	p.waitForText("[data-region=a] .nodes tr", "slow, ")
+	p.clickButton("#heal")
+	p.waitForText("#health", "Healthy")
+}
+
 func checkNodeFaults(p page, cluster *localcluster.Cluster) {
 	p.waitForVisibleCount("[data-action=kill]", 9)
 	p.clickButton("[data-action=kill][data-target=b-storage-1]")
 	p.waitForVisibleCount("[data-region=b] .shard.missing", 128)
-	p.waitForText("#health.missing", "128 shards missing in b")
+	p.waitForText("#health.stale", "128 shards read remotely in b")
+	p.waitForText("#health", "b-storage-1 unreachable")
 	p.waitForText("[data-region=b] .nodes", "stopped")
 	p.clickButton("[data-action=restart][data-target=b-storage-1]")
+	p.waitUntil("document.querySelector('[data-action=kill][data-target=b-storage-1]').dispatchEvent(new MouseEvent('click', {bubbles: true, detail: 2}))")
 	assertion.RequireNoError(p.t, cluster.Pause("c-router-0"))
 	p.clickButton("[data-action=resume][data-target=c-router-0]")
 	p.waitForText("#health", "Healthy")
@@ -196,9 +221,12 @@ func checkRouterOutage(p page, cluster *localcluster.Cluster) {
 	p.clickButton("#run")
 	p.waitForText("#query-error", `"absent"`)
 
+	assertion.RequireNoError(p.t, cluster.SetJitter("c-storage-0", time.Millisecond))
+	p.waitForText("#faults", "c-storage-0")
 	assertion.RequireNoError(p.t, cluster.Pause("a-router-0"))
 	p.waitUntil("document.querySelector('main').classList.contains('is-outdated')")
 	p.waitForText("#health", "Unknown")
+	p.waitForEmptyText("#faults")
 	p.waitUntil("/^Updated [1-9]/.test(document.querySelector('#status-age').innerText)")
 
 	assertion.RequireNoError(p.t, cluster.Kill("a-router-0"))
@@ -313,12 +341,20 @@ func TestPageSummarizesTrafficMergeAndHealth(t *testing.T) {
 		change                 func(*api.Status)
 		selector, expectedText string
 	}{
-		{func(status *api.Status) { status.Nodes[0].Storage.Links = []api.Link{{Node: "peer"}} }, "#merge-text", "Waiting for 1 unreachable node."},
+		{func(status *api.Status) {
+			status.Nodes[0].Storage.Links, status.Nodes[0].Storage.BacklogEntries = []api.Link{{Node: "peer"}}, 40
+		}, "#merge-text", "Waiting for 1 unreachable node."},
 		{func(status *api.Status) { status.Nodes[0].Storage.BacklogEntries = 40 }, "#merge-text", "No backlog."},
 		{func(status *api.Status) {
 			status.Regions[0].StaleShards, status.Nodes[0].Storage.StaleShards = []int{}, 0
 			status.Nodes = append(status.Nodes, api.NodeStatus{ID: "dead", Region: "a", Roles: []string{"router"}})
-		}, "#health.accent", "All shards current; 1 node unreachable"},
+		}, "#health.accent", "All shards current; dead unreachable"},
+		{func(status *api.Status) {
+			status.Regions[0].StaleShards, status.Regions[0].MissingShards, status.Nodes[0].Storage.BacklogEntries = []int{}, []int{0}, 0
+			for _, number := range []int{1, 10, 2, 30} {
+				status.Nodes = append(status.Nodes, api.NodeStatus{ID: fmt.Sprint("node-", number), Region: "a", Roles: []string{"storage"}, Reachable: true, Breaker: "open"})
+			}
+		}, "#health.missing", "1 shard missing; node-1, node-2, node-10 and 1 more failing"},
 	} {
 		setStatuses(func(pollCount uint64) api.Status {
 			status := newMergingStatus(pollCount)
@@ -328,4 +364,13 @@ func TestPageSummarizesTrafficMergeAndHealth(t *testing.T) {
 		p.waitForText(testCase.selector, testCase.expectedText)
 		p.waitForVisibleCount("#merge-progress", 0)
 	}
+	p.waitUntil("[...document.querySelectorAll('.nodes td:first-child')].map(cell => cell.innerText).join() === 'node-1,node-2,node-10,node-30,node'")
+
+	setStatuses(func(pollCount uint64) api.Status {
+		status := newMergingStatus(pollCount)
+		status.Nodes[0].Storage.Links = []api.Link{{Node: "peer"}}
+		return status
+	})
+	p.waitForText("#merge-text", " s left. That omits the entries of 1 unreachable node.")
+	p.waitForVisibleCount("#merge-progress", 1)
 }

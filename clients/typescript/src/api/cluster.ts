@@ -26,6 +26,7 @@ export interface NodeStatus {
   reachable: boolean;
   error?: string;
   round_trip_ms: number;
+  slow?: boolean;
   breaker?: "closed" | "open" | "recovering";
   storage?: StorageStatus;
   traffic?: Traffic;

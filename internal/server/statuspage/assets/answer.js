@@ -5,6 +5,8 @@ import { callRouter } from "./api.js";
 import { fillTable, formatAge, formatCount, formatLag, formatNumber, setText } from "./dom.js";
 import { clearError, showError } from "./errors.js";
 
+const USUAL_HIT_KEYS = ["id", "score", "shard", "fields"];
+
 let runCount = 0;
 /** @type {number | undefined} */
 let answeredAtMS;
@@ -18,6 +20,7 @@ export function runQuery(body) {
   clearError("#query-error");
   setText("#coverage", "Running…", "notice muted");
   fillTable("#hits", [], []);
+  fillTable("#explain", [], []);
   callRouter("v1/query", body).then((answer) => {
     if (runNumber === runCount) renderAnswer(answer);
   }, (error) => {
@@ -35,7 +38,7 @@ export function renderAnswerAge() {
 function renderAnswer(answer) {
   answeredAtMS = performance.now();
   renderAnswerAge();
-  const summary = `${formatCount(answer.hits.length, "hit")} in ${formatNumber(answer.took_ms)} ms.`;
+  const summary = `${formatCount(answer.hits.length, "hit")} in ${formatNumber(answer.took_ms)} ms.${describeViewer(answer)}`;
   if (answer.degraded) {
     const lag = answer.stale_shards.length > 0 ? ` Maximum lag: ${formatLag(answer.max_lag_ms)}.` : "";
     const shards = `Missing shards: ${formatShards(answer.missing_shards)}. Stale shards: ${formatShards(answer.stale_shards)}.`;
@@ -43,11 +46,29 @@ function renderAnswer(answer) {
   } else {
     setText("#coverage", `Complete: ${summary}`, "notice current");
   }
-  const fieldNames = [...new Set(answer.hits.flatMap((hit) => Object.keys(hit.fields)))];
-  fillTable("#hits", ["id", "score", "shard", ...fieldNames], answer.hits.map((hit) => {
-    const fields = new Map(Object.entries(hit.fields));
-    return [hit.id, formatScore(hit.score), `${hit.shard}`, ...fieldNames.map((name) => formatField(fields.get(name) ?? ""))];
-  }));
+  const hitKeys = listKeys(answer.hits).filter((key) => !USUAL_HIT_KEYS.includes(key));
+  const fieldNames = listKeys(answer.hits.map((hit) => hit.fields));
+  fillTable("#hits", ["id", "score", "shard", ...hitKeys, ...fieldNames], answer.hits.map((hit) =>
+    [hit.id, formatScore(hit.score), `${hit.shard}`, ...formatValues(hit, hitKeys), ...formatValues(hit.fields, fieldNames)]));
+  const callKeys = listKeys(answer.explain ?? []);
+  fillTable("#explain", callKeys, (answer.explain ?? []).map((call) => formatValues(call, callKeys)));
+}
+
+/** @param {Answer} answer */
+function describeViewer(answer) {
+  if (answer.viewer_missing) return " The viewer's shard is missing, so its lists were empty.";
+  return answer.viewer_found === false ? " The viewer was not found, so its lists were empty." : "";
+}
+
+/** @param {object[]} records */
+function listKeys(records) {
+  return [...new Set(records.flatMap(Object.keys))];
+}
+
+/** @param {object} record @param {string[]} keys */
+function formatValues(record, keys) {
+  const values = new Map(Object.entries(record));
+  return keys.map((key) => formatField(values.get(key) ?? ""));
 }
 
 /** @param {unknown} score parseJSON makes an object of a very large one. */

@@ -10,13 +10,14 @@ import { parseJSON } from "./json.js";
  * @typedef {{upper_bound_ms: number, count: number}} LatencyBucket
  * @typedef {Record<Counter, number> & {query_latency: LatencyBucket[]}} Traffic
  * @typedef {{id: string, region: string, roles: string[], reachable: boolean, error?: string,
- *   storage?: StorageStatus, traffic?: Traffic}} NodeStatus
+ *   round_trip_ms: number, slow?: boolean, breaker?: string, storage?: StorageStatus, traffic?: Traffic}} NodeStatus
  * @typedef {{region: string, missing_shards: number[], stale_shards: number[]}} RegionStatus
  * @typedef {{router: string, healthy: boolean, shard_count: number, collections: string[],
  *   regions: RegionStatus[], nodes: NodeStatus[]}} Status
- * @typedef {{id: string, shard: number, score: number, fields: Record<string, unknown>}} Hit
+ * @typedef {{id: string, shard: number, score: number, fields: Record<string, unknown>}} Hit Optional keys may follow.
  * @typedef {{hits: Hit[], degraded: boolean, missing_shards: number[], stale_shards: number[],
- *   max_lag_ms: number, reasons: string[], took_ms: number}} Answer
+ *   max_lag_ms: number, reasons: string[], took_ms: number, viewer_found?: boolean, viewer_missing: boolean,
+ *   explain?: Record<string, unknown>[]}} Answer
  * @typedef {"running" | "cut_off" | "paused" | "exited"} ProcessState
  * @typedef {{faults: string[], nodes: Record<string, ProcessState>}} LocalState
  */

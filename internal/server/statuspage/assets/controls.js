@@ -10,8 +10,9 @@ import { showTokenForm } from "./token.js";
 let [isDeployment, isRefreshing] = [false, false];
 
 export function bindControls() {
-  document.addEventListener("click", ({ target }) => {
+  document.addEventListener("click", ({ target, detail: clickCount }) => {
     if (!(target instanceof HTMLButtonElement) || !target.dataset.action) return;
+    if (clickCount > 1) return; // The first click of a double click may have turned Restart into Kill.
     clearError("#action-error");
     callRouter(`local/${target.dataset.action}?target=${encodeURIComponent(target.dataset.target ?? "")}`, "").then(renderLocalState, (error) => {
       showError("#action-error", error);
@@ -29,6 +30,11 @@ export async function refreshControls() {
     isDeployment = error instanceof APIError && error.status === 404;
   }
   isRefreshing = false;
+}
+
+/** The faults are unknown while the router does not answer. */
+export function clearFaults() {
+  setText("#faults", "");
 }
 
 /** @param {LocalState} state */

@@ -49,6 +49,9 @@ export function fillTable(selector, headings, rows) {
 
 export const formatNumber = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
 
+/** Puts node-2 before node-10. */
+export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+
 /** @param {number} count @param {string} noun */
 export function formatCount(count, noun) {
   return `${count} ${noun}${count === 1 ? "" : "s"}`;

@@ -4,7 +4,7 @@
 import { renderAnswerAge } from "./answer.js";
 import { callRouter, describeError, isAccessError } from "./api.js";
 import { renderCharts } from "./charts.js";
-import { bindControls, refreshControls } from "./controls.js";
+import { bindControls, clearFaults, refreshControls } from "./controls.js";
 import { formatAge, getElement, setText } from "./dom.js";
 import { clearOutageErrors } from "./errors.js";
 import { describeHealth } from "./health.js";
@@ -70,6 +70,7 @@ function renderOverdue() {
 function renderUnknown(cause) {
   setText("#health", "Unknown", "badge muted");
   setText("#summary", "");
+  clearFaults();
   setText("#status-error", cause);
 }
 

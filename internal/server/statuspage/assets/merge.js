@@ -17,7 +17,7 @@ export function renderMerge(status, seconds) {
   previousAppliedCounts = new Map(status.nodes.map((node) => [node.id, node.storage?.applied_entries]));
   // backlog omits what unreachable peers hold. If it is less than one poll interval's work, it is only the writes in flight.
   const unreachablePeers = new Set(laggingNodes.flatMap((node) => node.links.filter((link) => !link.reachable).map((link) => link.node)));
-  const isMerging = unreachablePeers.size === 0 && backlog > appliedCount;
+  const isMerging = backlog > appliedCount;
   if (!isMerging || backlog >= peak.backlog) peak = { backlog: isMerging ? backlog : 0, seconds };
 
   const progress = getElement("#merge-progress", HTMLProgressElement);
@@ -29,7 +29,8 @@ export function renderMerge(status, seconds) {
   const mergedCount = peak.backlog - backlog;
   const estimate = mergedCount > 0 ? `about ${Math.ceil((backlog * (seconds - peak.seconds)) / mergedCount)} s left` : "estimating the time left";
   progress.value = mergedCount / peak.backlog;
-  setText("#merge-text", `${formatNumber(backlog)} entries to merge, ${estimate}.`);
+  const omission = unreachablePeers.size > 0 ? ` That omits the entries of ${formatCount(unreachablePeers.size, "unreachable node")}.` : "";
+  setText("#merge-text", `${formatNumber(backlog)} entries to merge, ${estimate}.${omission}`);
 }
 
 /** @param {number} laggingCount @param {number} unreachableCount */

@@ -1,8 +1,8 @@
 // Shows each region's shards and nodes, and the links between regions.
 
 /** @import {NodeStatus, ProcessState, RegionStatus, Status} from "./api.js" */
-import { createElement, fillTable, formatLag, formatNumber, getElement, setText } from "./dom.js";
-import { isRegionUnreachable } from "./health.js";
+import { compareNames, createElement, fillTable, formatLag, formatNumber, getElement, setText } from "./dom.js";
+import { findNodeFault, isRegionUnreachable } from "./health.js";
 
 const BUTTON_LABELS = { running: "Kill", cut_off: "Kill", paused: "Resume", exited: "Restart" };
 
@@ -39,13 +39,25 @@ function createRegionCard(status, regionIndex) {
   const cells = Array.from({ length: status.shard_count }, () => createElement("i", {}));
   const counts = createElement("p", { class: "legend" });
   updaters.push((next) => updateShards(next, next.regions[regionIndex], cells, counts));
-  const rows = status.nodes.flatMap((node, index) => (node.region === name ? [createNodeRow(status, index)] : []));
+  const rows = status.nodes.flatMap((node, index) => (node.region === name ? [{ index, row: createNodeRow(status, index) }] : []));
+  const table = createElement("table", { class: "nodes" });
+  updaters.push((next) => {
+    const ordered = [...rows].sort((a, b) => compareNodes(next.nodes[a.index], next.nodes[b.index])).map(({ row }) => row);
+    // A row that moved under the pointer would put another node's button there.
+    const isChanged = ordered.some((row, position) => table.children[position] !== row);
+    if (isChanged && !table.querySelector("button:hover")) table.replaceChildren(...ordered);
+  });
   const partitionButton = createElement("button", { class: "local", "data-action": "partition", "data-target": name }, "Cut off");
   return createElement("section", { class: "card", "data-region": name },
     createElement("div", { class: "heading" }, createElement("h3", {}, `Region ${name}`), partitionButton),
     counts,
     createElement("div", { class: "shards", "aria-hidden": "true" }, ...cells),
-    createElement("div", { class: "scroll" }, createElement("table", { class: "nodes" }, ...rows)));
+    createElement("div", { class: "scroll" }, table));
+}
+
+/** Puts the nodes with a fault first, where no scrolling hides them. @param {NodeStatus} a @param {NodeStatus} b */
+function compareNodes(a, b) {
+  return Number(!findNodeFault(a)) - Number(!findNodeFault(b)) || compareNames(a.id, b.id);
 }
 
 /** @param {Status} status @param {RegionStatus} region @param {Element[]} cells @param {Element} counts */
@@ -93,7 +105,9 @@ function describeUnreachableNode(status, { id, region }) {
 }
 
 /** @param {NodeStatus} node @returns {[text: string, className: string]} */
-function describeReachableNode({ storage }) {
+function describeReachableNode(node) {
+  const [fault, { storage }] = [findNodeFault(node), node];
+  if (fault) return [`${fault}, ${formatNumber(node.round_trip_ms)} ms`, "stale"];
   if (!storage) return ["up", "current"];
   if (storage.serving_shards < storage.assigned_shards) return [`${storage.serving_shards} of ${storage.assigned_shards} shards`, "missing"];
   if (storage.stale_shards > 0) return [`lag ${formatLag(storage.max_lag_ms)}`, "stale"];
