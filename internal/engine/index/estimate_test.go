@@ -9,6 +9,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/engine/text"
 	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 func TestEstimateOfPunctuatedTextFollowsItsDistinctTerms(t *testing.T) {
@@ -29,7 +30,7 @@ func TestEstimateOfPunctuatedTextFollowsItsDistinctTerms(t *testing.T) {
 		if estimatedBytes := valueCount * (indexBytes + buildBytes); estimatedBytes > memoryLimitBytes/2 {
 			t.Errorf("admission asks for %d MiB for 15 MB of %s", estimatedBytes>>20, name)
 		}
-		terms := new(text.Analyzer).ListTerms(value.Bytes())
+		terms := new(text.Analyzer).ListTerms(shard.Secret{}, value.Bytes())
 		slices.Sort(terms)
 		actualCount, estimatedCount := len(slices.Compact(terms)), text.EstimateDistinctTerms(value)
 		if t.Logf("%s: %d terms, estimated as %d", name, actualCount, estimatedCount); estimatedCount < actualCount*9/10 {

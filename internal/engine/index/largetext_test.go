@@ -17,6 +17,7 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/text"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 func newTextFixture(t *testing.T, fieldCount int) *fixture {
@@ -60,7 +61,7 @@ func TestLargeTextIsNotAnalyzedOnTheApplyPath(t *testing.T) {
 	cpuTime := resourceusage.ReadCPUTime() - startCPUTime
 	maxCPUTime := time.Second
 	if info, found := debug.ReadBuildInfo(); found && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		new(text.Analyzer).AppendTerms(nil, large.entities["document"][0].Bytes())
+		new(text.Analyzer).AppendTerms(shard.Secret{}, nil, large.entities["document"][0].Bytes())
 		valueCPUTime := resourceusage.ReadCPUTime() - startCPUTime - cpuTime // The race detector multiplies both.
 		maxCPUTime = max(maxCPUTime, 4*valueCPUTime)
 	}

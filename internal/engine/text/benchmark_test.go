@@ -15,7 +15,7 @@ func BenchmarkAppendTerms(b *testing.B) {
 			var terms []uint64
 			text := []byte(testCase[1])
 			for b.Loop() {
-				terms = analyzer.AppendTerms(terms[:0], text)
+				terms = analyzer.AppendTerms(testSecret, terms[:0], text)
 			}
 		})
 	}

@@ -88,7 +88,7 @@ func (n *normalizer) replaceWithEmoji(base rune) {
 func (t *tokenizer) addSymbol(symbol []byte) {
 	if t.query != nil {
 		if first, _ := utf8.DecodeRune(symbol); isOptionalSymbol(first) {
-			t.optionalTerms = append(t.optionalTerms, hashTerm(symbol))
+			t.optionalTerms = append(t.optionalTerms, t.hashTerm(symbol))
 		} else {
 			t.addTerm(symbol)
 		}

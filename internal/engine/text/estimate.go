@@ -1,6 +1,12 @@
 package text
 
-import "unicode/utf8"
+import (
+	"hash/maphash"
+	"unicode/utf8"
+)
+
+// estimateSeed is random, so that users cannot choose distinct words that count as one.
+var estimateSeed = maphash.MakeSeed()
 
 // minWideLeadByte starts the characters of three or more bytes, which include those of every unspaced script.
 const minWideLeadByte = 0xe0
@@ -13,7 +19,7 @@ const maxRecentTerms = 1 << 18
 func EstimateDistinctTerms(text []byte) int {
 	termCount, recentTerms := CountWideCharacters(text), make([]uint32, min(len(text)/4+1, maxRecentTerms))
 	countTerm := func(term []byte) {
-		hash := hashTerm(term)
+		hash := maphash.Bytes(estimateSeed, term)
 		if slot := &recentTerms[hash>>32*uint64(len(recentTerms))>>32]; *slot != uint32(hash) {
 			*slot = uint32(hash)
 			termCount++

@@ -124,7 +124,7 @@ func (t *tokenizer) addKoreanWord(word []byte, followsOtherWord bool) {
 	case len(word):
 		t.addPairs(word)
 	default:
-		t.terms = appendGrams(t.terms, stem, 2)
+		t.addGrams(stem, 2)
 		t.query.inflectedWords = append(append(t.query.inflectedWords, word...), separator)
 	}
 }

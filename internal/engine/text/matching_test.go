@@ -5,7 +5,7 @@ import "testing"
 func matchText(queryText, document string) bool {
 	var analyzer Analyzer
 	var query Query
-	analyzer.ParseQuery(&query, []byte(queryText))
+	analyzer.ParseQuery(testSecret, &query, []byte(queryText))
 	return analyzer.Matches(&query, []byte(document))
 }
 

@@ -3,11 +3,13 @@ package text
 import (
 	"bytes"
 	"slices"
+
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 // CopyFrom replaces q with a copy of source, and reuses its memory.
 func (q *Query) CopyFrom(source *Query) {
-	q.Terms = append(q.Terms[:0], source.Terms...)
+	q.Terms, q.secret = append(q.Terms[:0], source.Terms...), source.secret
 	q.phrases = append(q.phrases[:0], source.phrases...)
 	q.inflectedWords = append(q.inflectedWords[:0], source.inflectedWords...)
 }
@@ -16,8 +18,8 @@ func (q *Query) CopyFrom(source *Query) {
 func (q *Query) IsEmpty() bool { return len(q.Terms) == 0 && !q.NeedsVerification() }
 
 // ListTerms is AppendTerms into the analyzer's own buffer. The result is valid until the next call of any method.
-func (a *Analyzer) ListTerms(text []byte) []uint64 {
-	a.terms = a.AppendTerms(a.terms[:0], text)
+func (a *Analyzer) ListTerms(secret shard.Secret, text []byte) []uint64 {
+	a.terms = a.AppendTerms(secret, a.terms[:0], text)
 	return a.terms
 }
 
@@ -29,7 +31,7 @@ func (a *Analyzer) RemoveMatched(query *Query, text []byte) {
 	if len(query.Terms) == 0 {
 		return
 	}
-	a.terms = a.tokenizer.appendTerms(a.terms[:0], normalized, nil)
+	a.terms = a.tokenizer.appendTerms(query.secret, a.terms[:0], normalized, nil)
 	for _, term := range a.terms {
 		if index, found := slices.BinarySearch(query.Terms, term); found {
 			query.Terms = slices.Delete(query.Terms, index, index+1)

@@ -7,29 +7,29 @@ package text
 
 import (
 	"bytes"
-	"hash/maphash"
 	"slices"
 	"unicode/utf8"
+
+	"github.com/dchest/siphash"
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
-// termSeed is random, so that users cannot choose words whose hashes collide. Terms never leave the process.
-var termSeed = maphash.MakeSeed()
+// hashTerm is keyed, so that users cannot choose words whose hashes collide. The key is the cluster's secret,
+// and not a seed of the process, because saved indexes hold terms.
+func (t *tokenizer) hashTerm(term []byte) uint64 { return siphash.Hash(t.secret[0], t.secret[1], term) }
 
-func hashTerm(term []byte) uint64 { return maphash.Bytes(termSeed, term) }
-
-// appendGrams appends the hash of every substring of run that has gramLength characters.
-func appendGrams(terms []uint64, run []byte, gramLength int) []uint64 {
+// addGrams adds every substring of run that has gramLength characters.
+func (t *tokenizer) addGrams(run []byte, gramLength int) {
 	for start, end, length := 0, 0, 0; end < len(run); {
 		_, size := utf8.DecodeRune(run[end:])
 		end += size
 		length++
 		if length >= gramLength {
-			terms = append(terms, hashTerm(run[start:end]))
+			t.addTerm(run[start:end])
 			_, size = utf8.DecodeRune(run[start:])
 			start += size
 		}
 	}
-	return terms
 }
 
 // Analyzer holds the buffers of text analysis. Its zero value is ready. It is not safe for concurrent use.
@@ -40,8 +40,8 @@ type Analyzer struct {
 }
 
 // AppendTerms appends the 64-bit hashes of the terms of text, with repeats.
-func (a *Analyzer) AppendTerms(terms []uint64, text []byte) []uint64 {
-	return a.tokenizer.appendTerms(terms, a.normalize(text), nil)
+func (a *Analyzer) AppendTerms(secret shard.Secret, terms []uint64, text []byte) []uint64 {
+	return a.tokenizer.appendTerms(secret, terms, a.normalize(text), nil)
 }
 
 // Query is a parsed search text.
@@ -52,23 +52,25 @@ type Query struct {
 	// phrases holds the unspaced runs of three or more characters, and inflectedWords the Korean words
 	// with particles. Each is normalized and followed by separator.
 	phrases, inflectedWords []byte
+	secret                  shard.Secret // The key of Terms.
 }
 
 // NeedsVerification reports whether a text can have all of Terms and still not match.
 func (q *Query) NeedsVerification() bool { return len(q.phrases)+len(q.inflectedWords) > 0 }
 
 // ParseQuery replaces query with the parsed form of text, and reuses its memory.
-func (a *Analyzer) ParseQuery(query *Query, text []byte) {
+func (a *Analyzer) ParseQuery(secret shard.Secret, query *Query, text []byte) {
+	query.secret = secret
 	query.Terms, query.phrases, query.inflectedWords = query.Terms[:0], query.phrases[:0], query.inflectedWords[:0]
 	if len(bytes.TrimSpace(text)) == 0 {
 		return
 	}
-	query.Terms = a.tokenizer.appendTerms(query.Terms, a.normalize(text), query)
+	query.Terms = a.tokenizer.appendTerms(secret, query.Terms, a.normalize(text), query)
 	if len(query.Terms) == 0 {
 		query.Terms = append(query.Terms, a.tokenizer.optionalTerms...)
 	}
 	if len(query.Terms) == 0 {
-		query.Terms = append(query.Terms, hashTerm(nil)) // No text has the empty term.
+		query.Terms = append(query.Terms, a.tokenizer.hashTerm(nil)) // No text has the empty term.
 	}
 	slices.Sort(query.Terms)
 	query.Terms = slices.Compact(query.Terms)
@@ -95,7 +97,7 @@ func (a *Analyzer) Matches(query *Query, text []byte) bool {
 	if !a.ContainsPhrases(query, text) {
 		return false
 	}
-	a.terms = a.tokenizer.appendTerms(a.terms[:0], a.normalized, nil)
+	a.terms = a.tokenizer.appendTerms(query.secret, a.terms[:0], a.normalized, nil)
 	for _, term := range query.Terms {
 		if !slices.Contains(a.terms, term) {
 			return false

@@ -39,8 +39,8 @@ func FuzzTermsAgreeWithMatches(f *testing.F) {
 		}
 		var analyzer Analyzer
 		var query Query
-		analyzer.ParseQuery(&query, []byte(queryText))
-		terms := analyzer.AppendTerms(nil, []byte(document))
+		analyzer.ParseQuery(testSecret, &query, []byte(queryText))
+		terms := analyzer.AppendTerms(testSecret, nil, []byte(document))
 		hasTerms := !slices.ContainsFunc(query.Terms, func(term uint64) bool { return !slices.Contains(terms, term) })
 		if matches := matchText(queryText, document); matches != hasTerms && (matches || !query.NeedsVerification()) {
 			t.Fatalf("query %q on %q: match = %t, but all terms present = %t", queryText, document, matches, hasTerms)

@@ -3,11 +3,14 @@ package text
 import (
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 // tokenizer extracts the terms of normalized text. A document gets every form by which it can be found.
 // A query gets only the most specific ones, so its terms are a subset of those of the same text as a document.
 type tokenizer struct {
+	secret        shard.Secret
 	text          []byte
 	query         *Query // Nil for a document.
 	terms         []uint64
@@ -35,10 +38,11 @@ func (c *compound) reset() {
 	*c = compound{text: c.text[:0], series: c.series[:0], starts: [...]int{-1, -1, -1}}
 }
 
-func (t *tokenizer) addTerm(term []byte) { t.terms = append(t.terms, hashTerm(term)) }
+func (t *tokenizer) addTerm(term []byte) { t.terms = append(t.terms, t.hashTerm(term)) }
 
 // appendTerms appends the terms of a document or, if query is not nil, of a query, to which it adds the phrases.
-func (t *tokenizer) appendTerms(terms []uint64, text []byte, query *Query) []uint64 {
+func (t *tokenizer) appendTerms(secret shard.Secret, terms []uint64, text []byte, query *Query) []uint64 {
+	t.secret = secret
 	t.text, t.query, t.terms, t.optionalTerms, t.mentionEnd = text, query, terms, t.optionalTerms[:0], 0
 	t.compound.reset()
 	for start := len(padding); start < len(text)-len(padding); {
@@ -84,14 +88,14 @@ func classifySegment(segment []byte) runeClass {
 
 func (t *tokenizer) addUnspacedRun(run []byte) {
 	if t.query == nil || utf8.RuneCount(run) == 1 {
-		t.terms = appendGrams(t.terms, run, 1)
+		t.addGrams(run, 1)
 	}
 	t.addPairs(run)
 }
 
 // addPairs makes a run of two or more characters match as a substring.
 func (t *tokenizer) addPairs(run []byte) {
-	t.terms = appendGrams(t.terms, run, 2)
+	t.addGrams(run, 2)
 	if t.query != nil && utf8.RuneCount(run) > 2 {
 		t.query.phrases = append(append(t.query.phrases, run...), separator)
 	}
@@ -121,7 +125,7 @@ func (t *tokenizer) addWord(start, end int) int {
 		if offset >= 0 && t.query == nil {
 			t.addTerm(c.text[offset:])
 		} else if offset >= 0 && index == len(c.starts)-1 {
-			c.series = append(c.series, hashTerm(c.text[offset:]))
+			c.series = append(c.series, t.hashTerm(c.text[offset:]))
 		}
 	}
 	if t.query == nil && c.visibleStart < c.starts[len(c.starts)-1] && t.text[end] != zeroWidthBoundary {

@@ -192,9 +192,10 @@ func (c *Copy) addRule(plan *query.Plan, now time.Time) {
 		return
 	}
 	var parser termParser
+	copied := c.collections.Load().indexes[plan.Collection]
 	added := &rule{
 		ruleDefinition: ruleDefinition{id: c.rulesVersion + 1, plan: slices.Clone(c.encodedPlan)}, profile: newProfileKey(plan),
-		terms: parser.appendRequiredTerms(nil, plan, c.collections.Load().indexes[plan.Collection].Fields()),
+		terms: parser.appendRequiredTerms(nil, plan, copied.Fields(), copied.Hasher().Secret),
 	}
 	if parser.text.NeedsVerification() {
 		added.phrases = string(plan.Text)

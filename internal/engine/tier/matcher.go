@@ -81,7 +81,7 @@ func (m *ruleMatcher) compileRules() {
 		if minScore == unknownTail.score {
 			continue // No search has validated its fields yet.
 		}
-		terms := parser.appendRequiredTerms(nil, &rule.plan, m.layout.Fields)
+		terms := parser.appendRequiredTerms(nil, &rule.plan, m.layout.Fields, m.layout.Secret())
 		m.trie.insert(terms, rule)
 		m.hasText = m.hasText || len(parser.text.Terms) > 0
 		rule.profile = m.ensureProfile(rule)

@@ -68,7 +68,7 @@ func (s *Search) Begin(c *Copy, plan *query.Plan, hasViewer, excludeStale bool, 
 		return shard.Set{}
 	}
 	s.fields = s.index.Fields()
-	s.requiredTerms = s.appendRequiredTerms(s.requiredTerms[:0], plan, s.fields)
+	s.requiredTerms = s.appendRequiredTerms(s.requiredTerms[:0], plan, s.fields, s.index.Hasher().Secret)
 	general := s.trie.values[0]
 	general.markUsed()
 	s.proofRate = c.proofRates.findRate(plan, hasViewer)

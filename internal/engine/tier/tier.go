@@ -15,6 +15,7 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/text"
 	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 const (
@@ -72,13 +73,13 @@ type termParser struct {
 }
 
 // appendRequiredTerms appends the terms of the plan's text and of its filters with one value.
-func (p *termParser) appendRequiredTerms(terms []uint64, plan *query.Plan, fields []entity.Field) []uint64 {
+func (p *termParser) appendRequiredTerms(terms []uint64, plan *query.Plan, fields []entity.Field, secret shard.Secret) []uint64 {
 	for index := range plan.Filters {
 		if filter := &plan.Filters[index]; isSingleTerm(filter, fields) {
 			terms = append(terms, entity.TermKey(filter.Field, filter.Keys.At(0)))
 		}
 	}
-	p.analyzer.ParseQuery(&p.text, plan.Text)
+	p.analyzer.ParseQuery(secret, &p.text, plan.Text)
 	for _, term := range p.text.Terms {
 		terms = append(terms, entity.TermKey(entity.TextField, term))
 	}

@@ -66,7 +66,7 @@ func (s *Store) StoreBlob(id []byte, value schema.Value, scratch *Terms) Blob {
 	copy(blob.getBody(), body)
 	if filter := (*TermFilter)(blob); isText {
 		clear(filter.getWords())
-		writerAnalysisBudget.runIfAvailable(func() { filter.AddAllTerms(scratch.analyzer.ListTerms(body)) })
+		writerAnalysisBudget.runIfAvailable(func() { filter.AddAllTerms(scratch.analyzer.ListTerms(s.Secret, body)) })
 	}
 	return Blob(reference)
 }

@@ -161,6 +161,9 @@ func (l *Layout) FindRangeColumn(id schema.FieldID) (column int) {
 	return column
 }
 
+// Secret returns the key of the hashes of keywords and words.
+func (l *Layout) Secret() shard.Secret { return l.hasher.Secret }
+
 // Counters returns the counter fields in FieldID order.
 func (l *Layout) Counters() []*Field { return l.counters }
 

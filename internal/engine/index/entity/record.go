@@ -2,10 +2,10 @@ package entity
 
 import (
 	"iter"
-	"math/rand/v2"
 
 	"github.com/feeddb/feeddb/internal/engine/text"
 	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 // Record is the immutable part of an entity: the length-prefixed id, the number of values, and
@@ -120,9 +120,9 @@ func (l *Layout) AppendText(buffer []byte, record Record) []byte {
 // TextField stands for all text fields in a call of TermKey.
 const TextField schema.FieldID = schema.MaxFields
 
-// termMultiplier is odd, so multiplication by it is a bijection. It is random, so that
-// chosen values cannot form clusters in the hash tables that term keys index.
-var termMultiplier = rand.Uint64() | 1
+// termMultiplier is odd, so multiplication by it is a bijection. The keys of keywords and words depend on the
+// cluster's secret, so chosen values cannot form clusters in the hash tables that term keys index.
+const termMultiplier = 0xd6e8feb86659fd93
 
 // TermKey returns the nonzero dictionary key of a field's query key, or of a text term.
 func TermKey(field schema.FieldID, key uint64) uint64 {
@@ -196,16 +196,16 @@ func (l *Layout) ExtractTerms(terms *Terms, words []uint64, record Record) {
 			}
 			terms.spans[field.ID].start, terms.spans[field.ID].end = int32(start), int32(len(keys))
 		case schema.TypeText:
-			wordKeys = terms.appendWordKeys(wordKeys, body, (*TermFilter)(record.findBlob(body)))
+			wordKeys = terms.appendWordKeys(l.hasher.Secret, wordKeys, body, (*TermFilter)(record.findBlob(body)))
 		}
 	}
 	terms.Keys, terms.KeywordCount, terms.wordKeys = append(keys, wordKeys...), len(keys), wordKeys
 }
 
 // appendWordKeys appends the keys of a text. filter is nil unless that is a blob.
-func (t *Terms) appendWordKeys(keys []uint64, body []byte, filter *TermFilter) []uint64 {
+func (t *Terms) appendWordKeys(secret shard.Secret, keys []uint64, body []byte, filter *TermFilter) []uint64 {
 	start := len(keys)
-	keys = t.analyzer.AppendTerms(keys, body)
+	keys = t.analyzer.AppendTerms(secret, keys, body)
 	if filter != nil {
 		filter.AddAllTerms(keys[start:])
 	}

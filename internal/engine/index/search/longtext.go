@@ -59,7 +59,7 @@ func (s *searcher) mayContainTerms(record entity.Record) bool {
 		if !filter.IsBuilt() {
 			analyzer := s.acquireAnalyzer(len(body))
 			if !s.timer.hasExpired && !filter.IsBuilt() {
-				filter.AddAllTerms(analyzer.ListTerms(body))
+				filter.AddAllTerms(analyzer.ListTerms(s.store.Secret, body))
 			}
 			s.releaseAnalyzer(analyzer)
 		}

@@ -64,7 +64,7 @@ func (s *searcher) prepareMatcher() {
 			continue
 		case query.OperatorText:
 			m.testedPositions, m.testedBoost = append(m.testedPositions, position), m.testedBoost+max(source.Boost, 0)
-			s.analyzer.ParseQuery(&m.texts[position], source.Text)
+			s.analyzer.ParseQuery(s.store.Secret, &m.texts[position], source.Text)
 		}
 		m.conditions, m.positions = append(m.conditions, s.resolveSource(position, max(source.Boost, 0))), append(m.positions, position)
 	}

@@ -165,7 +165,7 @@ func (s *searcher) prepare() bool {
 	}
 	s.timer = timer{scope: s.scope}
 	s.prepareExclusions()
-	s.analyzer.ParseQuery(&s.text, s.plan.Text)
+	s.analyzer.ParseQuery(s.store.Secret, &s.text, s.plan.Text)
 	s.requiredTerms, s.usedRecordBytes = s.requiredTerms[:0], s.estimateUsedRecordBytes()
 	for _, term := range s.text.Terms {
 		s.requiredTerms = append(s.requiredTerms, entity.TermKey(entity.TextField, term))
