@@ -11,7 +11,7 @@ import (
 // request. It wakes that task once for a whole round of calls, unless an outcome is urgent.
 type mailbox[T any] struct {
 	task  *eventloop.Task // Set before the first call of a request.
-	taken []T             // The result of the last wait.
+	taken []T             // The result of the last takeOutcomes.
 
 	mutex sync.Mutex
 	// generation is written only by the request's task, which may read it without the mutex.
@@ -49,10 +49,14 @@ func (m *mailbox[T]) deliver(generation uint64, outcome T, isUrgent bool) bool {
 	return true
 }
 
-// wait returns the outcomes delivered so far, which are valid until the next wait.
-// It returns at deadline at the latest, and may return early with none.
+// wait is takeOutcomes after a wait that ends at deadline at the latest. It may return early with none.
 func (m *mailbox[T]) wait(deadline time.Time) []T {
 	m.task.Wait(deadline)
+	return m.takeOutcomes()
+}
+
+// takeOutcomes returns the outcomes delivered since its last call, which are valid until the next.
+func (m *mailbox[T]) takeOutcomes() []T {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.taken, m.outcomes = m.outcomes, m.taken[:0]

@@ -55,6 +55,12 @@ type Answer struct {
 	exploration exploration
 	knownLists  []query.KeyList // The viewer's lists, for a read that has no lookup of its own.
 
+	read routing.Read
+	// nextProfiles holds the definitions to try in turn while a node has not indexed the one in use. profileMemory backs it.
+	nextProfiles  []*schema.RankProfile
+	profileMemory [2]*schema.RankProfile
+	requestID     []byte
+
 	// The ChangedAt of the retention that gave the read's cutoff, and the highest in any reply.
 	retentionChangedAt, newestRetentionChange int64
 }
@@ -70,8 +76,8 @@ func (r *Router) AdmitRead(socketDelay time.Duration) *api.Error {
 	return errReadOverload
 }
 
-// Query runs a query. The caller must release the answer.
-func (r *Router) Query(query *request.Query, caller Caller) *Answer {
+// BeginQuery returns an answer that is complete once Resume reports so. The caller must then release it.
+func (r *Router) BeginQuery(query *request.Query, caller Caller) *Answer {
 	arrival := caller.ReceivedAt
 	r.bulk.recordRead(query.Deadline, arrival)
 	read := r.describeRead(arrival, query.Deadline)
@@ -92,13 +98,31 @@ func (r *Router) Query(query *request.Query, caller Caller) *Answer {
 	answer := answers.Get().(*Answer)
 	answer.router, answer.mailbox.task, answer.query = r, caller.Task, query
 	answer.retentionChangedAt = query.RetentionChangedAt
-	// Every run starts afresh, so all shards of an answer are scored by one definition of the profile.
-	current, previous := &query.Plan.Profile, r.replacedDefaults.findFallback(query, arrival)
-	if previous == nil || !(answer.runProfile(&read, current, true) || answer.runProfile(&read, previous, true)) {
-		answer.runProfile(&read, current, false)
+	answer.requestID = append(answer.requestID[:0], caller.RequestID...)
+	current := &query.Plan.Profile
+	answer.read, answer.nextProfiles = read, answer.profileMemory[:0]
+	if previous := r.replacedDefaults.findFallback(query, arrival); previous != nil {
+		answer.nextProfiles = append(answer.nextProfiles, previous, current)
 	}
-	r.logIfSlow(answer, answer.finish(arrival), caller.RequestID)
+	answer.beginProfile(&answer.read, current)
 	return answer
+}
+
+// Resume continues a query as far as it can without waiting. Unless the query is done, the caller's task
+// must Wait for wakeAt and call Resume again. It needs no stack in between.
+func (a *Answer) Resume() (wakeAt time.Time, isDone bool) {
+	for {
+		switch wakeAt, state := a.advanceGather(len(a.nextProfiles) > 0); state {
+		case gatherWaiting:
+			return wakeAt, false
+		case gatherLacksProfile: // Every run starts afresh, so all shards of an answer are scored by one definition of the profile.
+			a.beginProfile(&a.read, a.nextProfiles[0])
+			a.nextProfiles = a.nextProfiles[1:]
+		case gatherDone:
+			a.router.logIfSlow(a, a.finish(a.read.Start), a.requestID)
+			return time.Time{}, true
+		}
+	}
 }
 
 // ReadEntity reads one entity. If it is found, the answer has the hit that storageapi.EntityRequest describes.
@@ -111,7 +135,8 @@ func (r *Router) ReadEntity(entity query.EntityRead, retention *schema.Retention
 	answer := answers.Get().(*Answer)
 	answer.router, answer.mailbox.task, answer.entity = r, caller.Task, storageapi.EntityRequest{EntityRead: entity}
 	answer.retentionChangedAt = retention.GetChangedAt()
-	answer.run(&read, false)
+	answer.gather.Begin(r.tracker, &read)
+	answer.completeGather(false)
 	answer.finish(arrival)
 	return answer
 }
@@ -124,7 +149,13 @@ func getReadTimeout(deadline time.Duration) time.Duration {
 	return deadline - min(deadline/10, maxRenderTime)
 }
 
+// runProfile runs the query under profile. If hasAlternative is set, it returns false as soon as a node has not indexed that.
 func (a *Answer) runProfile(read *routing.Read, profile *schema.RankProfile, hasAlternative bool) bool {
+	a.beginProfile(read, profile)
+	return a.completeGather(hasAlternative) == gatherDone
+}
+
+func (a *Answer) beginProfile(read *routing.Read, profile *schema.RankProfile) {
 	a.rankedPlan = a.query.Plan
 	a.rankedPlan.Profile = *profile
 	a.plan, a.queryID = a.rankedPlan.AppendTo(a.plan[:0]), rand.Uint64()
@@ -132,49 +163,72 @@ func (a *Answer) runProfile(read *routing.Read, profile *schema.RankProfile, has
 		read.Caps = &a.rankedPlan.Caps
 	}
 	a.attachTopTier(read)
-	return a.run(read, hasAlternative)
-}
-
-// run drives the gather until it is done. If hasAlternative is set, it returns false
-// as soon as a node has not indexed the rank profile.
-func (a *Answer) run(read *routing.Read, hasAlternative bool) bool {
-	defer a.mailbox.reset()
 	a.gather.Begin(a.router.tracker, read)
-	return a.driveGather(hasAlternative, true)
 }
 
-// driveGather leaves the event loop after a large reply, since a viewer's lists may have millions of keys.
-func (a *Answer) driveGather(hasAlternative, isOnLoop bool) bool {
-	for hasLargeReply := false; !isOnLoop || !hasLargeReply; {
-		calls, wakeAt, isDone := a.gather.Advance(time.Now())
-		if isDone {
-			return true
+// gatherState says why advanceGather has returned.
+type gatherState uint8
+
+const (
+	gatherWaiting gatherState = iota
+	gatherDone
+	gatherLacksProfile // A node has not indexed the rank profile, and the query has an alternative.
+)
+
+// completeGather calls advanceGather until the gather has ended.
+func (a *Answer) completeGather(hasAlternative bool) gatherState {
+	for {
+		wakeAt, state := a.advanceGather(hasAlternative)
+		if state != gatherWaiting {
+			return state
 		}
-		a.sendCalls(calls)
-		for _, call := range a.mailbox.wait(wakeAt) {
-			a.calls = append(a.calls, call)
-			hasLargeReply = hasLargeReply || len(call.body) > largeReplyBytes
-			a.replyBytes += len(call.body)
-			switch budget := a.router.answerBudget; {
-			case !budget.TryReserve(&a.reservation, a.replyBytes):
-				a.Refusal = api.Errorf(api.CodeOverloaded, `the large answers in progress have reached this router's limit of %d MiB, which follows from its memory limit; retry, lower "limit" or name fewer "fields"`, budget.ShareBytes>>20)
-				return true
-			case call.failure != 0:
-				a.gather.HandleFailure(call.Index, call.failure, call.finishedAt)
-			case hasAlternative && call.reply.Refusal == storageapi.RefusalProfileNotReady:
-				return false
-			default:
-				a.checkRetention(call)
-				a.gather.HandleReply(call.Index, &call.reply, call.finishedAt)
-			}
+		a.mailbox.task.Wait(wakeAt)
+	}
+}
+
+// advanceGather passes the outcomes so far to the gather, and sends its next calls.
+// After a large reply it completes the gather outside the event loop, since a viewer's lists may have millions of keys.
+func (a *Answer) advanceGather(hasAlternative bool) (wakeAt time.Time, state gatherState) {
+	state, hasLargeReply := a.receiveOutcomes(hasAlternative)
+	if task := a.mailbox.task; state == gatherWaiting && hasLargeReply && task.IsOnLoop() {
+		return time.Time{}, a.completeGatherOffLoop(hasAlternative)
+	}
+	if state == gatherWaiting {
+		calls, wakeAt, isDone := a.gather.Advance(time.Now())
+		if !isDone {
+			a.sendCalls(calls)
+			return wakeAt, gatherWaiting
+		}
+		state = gatherDone
+	}
+	a.mailbox.reset()
+	return time.Time{}, state
+}
+
+func (a *Answer) completeGatherOffLoop(hasAlternative bool) (state gatherState) {
+	a.mailbox.task.RunBlocking(func() { state = a.completeGather(hasAlternative) })
+	return state
+}
+
+func (a *Answer) receiveOutcomes(hasAlternative bool) (state gatherState, hasLargeReply bool) {
+	for _, call := range a.mailbox.takeOutcomes() {
+		a.calls = append(a.calls, call)
+		hasLargeReply = hasLargeReply || len(call.body) > largeReplyBytes
+		a.replyBytes += len(call.body)
+		switch budget := a.router.answerBudget; {
+		case !budget.TryReserve(&a.reservation, a.replyBytes):
+			a.Refusal = api.Errorf(api.CodeOverloaded, `the large answers in progress have reached this router's limit of %d MiB, which follows from its memory limit; retry, lower "limit" or name fewer "fields"`, budget.ShareBytes>>20)
+			return gatherDone, hasLargeReply
+		case call.failure != 0:
+			a.gather.HandleFailure(call.Index, call.failure, call.finishedAt)
+		case hasAlternative && call.reply.Refusal == storageapi.RefusalProfileNotReady:
+			return gatherLacksProfile, hasLargeReply
+		default:
+			a.checkRetention(call)
+			a.gather.HandleReply(call.Index, &call.reply, call.finishedAt)
 		}
 	}
-	var isDone bool
-	a.mailbox.task.RunBlocking(func() {
-		a.mailbox.task.Wake() // Leaving the loop discards an earlier Wake.
-		isDone = a.driveGather(hasAlternative, false)
-	})
-	return isDone
+	return gatherWaiting, hasLargeReply
 }
 
 func (a *Answer) finish(arrival time.Time) (took time.Duration) {

@@ -268,20 +268,24 @@ func (c *connection) SetDeadline(deadline time.Time) error {
 }
 
 func (c *connection) SetReadDeadline(deadline time.Time) error {
-	storeDeadline(&c.readDeadline, deadline, c.reader)
-	return nil
-}
-
-func (c *connection) SetWriteDeadline(deadline time.Time) error {
-	storeDeadline(&c.writeDeadline, deadline, c.writer)
-	return nil
-}
-
-// storeDeadline wakes the task if it may be waiting for a later deadline.
-func storeDeadline(stored *atomic.Int64, deadline time.Time, task *Task) {
-	if clockTime := int64(toClockTime(deadline)); clockTime < stored.Swap(clockTime) {
-		task.Wake()
+	if isEarlier := storeDeadline(&c.readDeadline, deadline); isEarlier {
+		c.reader.Wake()
 	}
+	return nil
+}
+
+// SetWriteDeadline relies on Flush setting hasUnsent before it loads the deadline.
+func (c *connection) SetWriteDeadline(deadline time.Time) error {
+	if isEarlier := storeDeadline(&c.writeDeadline, deadline); isEarlier && c.hasUnsent.Load() {
+		c.writer.Wake()
+	}
+	return nil
+}
+
+// storeDeadline reports whether a task may be waiting for a later deadline.
+func storeDeadline(stored *atomic.Int64, deadline time.Time) (isEarlier bool) {
+	clockTime := int64(toClockTime(deadline))
+	return clockTime < stored.Swap(clockTime)
 }
 
 func hasPassed(deadline time.Duration) bool { return deadline != noDeadline && deadline <= readClock() }

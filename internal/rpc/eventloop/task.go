@@ -133,6 +133,9 @@ func (t *Task) runBlockingBody() {
 	t.attachToLoop()
 }
 
+// IsOnLoop reports whether the task's code delays other tasks while it runs.
+func (t *Task) IsOnLoop() bool { return t.yield != nil }
+
 // RunBlocking runs body outside the loop.
 func (t *Task) RunBlocking(body func()) {
 	yield := t.yield

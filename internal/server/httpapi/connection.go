@@ -55,6 +55,9 @@ type connection struct {
 	isBetweenRequests bool
 	hasUnreadInput    bool
 
+	maySuspend bool // The request in progress has bypassed fasthttp's connection loop.
+	suspended  suspendedQuery
+
 	body       *[]byte   // From bodyBuffers, while a handler runs.
 	bodyReadAt time.Time // When the last body that fasthttp had not prefetched was complete.
 	upload     upload
@@ -78,14 +81,20 @@ func (s *Server) acceptConnection(listener eventloop.Listener, gate *descriptors
 
 // serveInput serves the requests that have arrived. It ignores errors, which concern only that client and end its connection.
 func (c *connection) serveInput() (deadline time.Time, isDone bool) {
-	for isOpen := c.completeHandshake(); isOpen; isOpen = c.serveRequest() {
-		if err := c.readPrefix(); errors.Is(err, eventloop.ErrNoInput) && c.server.serving.Err() == nil {
+	for isOpen := c.suspended.run != nil || c.completeHandshake(); isOpen; {
+		if c.suspended.run != nil {
+			isOpen = c.resumeQuery()
+		} else if err := c.readPrefix(); errors.Is(err, eventloop.ErrNoInput) && c.server.serving.Err() == nil {
 			return c.idleDeadline, false
 		} else if err != nil {
 			break
-		}
-		if bytes.HasPrefix(c.prefix, writeRequestPrefix) && c.server.parkedWrites.parkRequest(&c.parking, c.task, c.mayParkWrite) {
+		} else if bytes.HasPrefix(c.prefix, writeRequestPrefix) && c.server.parkedWrites.parkRequest(&c.parking, c.task, c.mayParkWrite) {
 			return time.Time{}, false
+		} else {
+			isOpen = c.serveRequest()
+		}
+		if c.suspended.run != nil {
+			return c.suspended.wakeAt, false
 		}
 	}
 	c.closeSocket()
@@ -126,7 +135,7 @@ func (c *connection) readPrefix() error {
 	if len(c.prefix) > 0 {
 		return nil
 	}
-	if err := c.Conn.SetReadDeadline(c.idleDeadline); err != nil {
+	if err := c.socket.SetReadDeadline(c.idleDeadline); err != nil {
 		return err
 	}
 	c.prefixBuffer = prefixBuffers.Get().(*[prefixBytes]byte)
@@ -151,11 +160,18 @@ func (c *connection) setPrefix(prefix []byte) {
 
 // serveRequest serves the request that starts with c.prefix, and those that are pipelined with it.
 func (c *connection) serveRequest() (isOpen bool) {
+	if isOpen, isServed := c.serveWholeQuery(); isServed {
+		return isOpen
+	}
 	c.isBetweenRequests = false
 	err := c.server.server.ServeConn(c)
+	c.endRequest()
+	return err == nil && c.isBetweenRequests
+}
+
+func (c *connection) endRequest() {
 	c.idleDeadline = time.Now().Add(idleTimeout)
 	c.hasRequest.Store(false)
-	return err == nil && c.isBetweenRequests
 }
 
 func recordState(c net.Conn, state fasthttp.ConnState) {
@@ -189,6 +205,11 @@ func (c *connection) Read(buffer []byte) (int, error) {
 func (c *connection) SetReadDeadline(deadline time.Time) error {
 	c.requestDeadline = deadline
 	return nil
+}
+
+// SetWriteDeadline skips the TLS layer, which would only pass the call on.
+func (c *connection) SetWriteDeadline(deadline time.Time) error {
+	return c.socket.SetWriteDeadline(deadline)
 }
 
 func (c *connection) Write(data []byte) (count int, err error) {

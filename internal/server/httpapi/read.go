@@ -20,21 +20,44 @@ import (
 
 var errScatterOverload = api.Errorf(api.CodeOverloaded, "the region has more queries in progress that need every storage node than it can answer in time")
 
-var queryParsers = sync.Pool{New: func() any { return new(request.QueryParser) }}
+// queryRun is a query between its request and its response. It refers to no part of the request but the body.
+type queryRun struct {
+	parser      request.QueryParser
+	query       *request.Query
+	answer      *router.Answer
+	shardCount  int
+	receivedAt  time.Time
+	socketDelay time.Duration
+	releaseBulk func()
+	isPoolable  bool
+}
+
+var queryRuns = sync.Pool{New: func() any { return new(queryRun) }}
 
 func (s *Server) handleQuery(e exchange) *api.Error {
-	caller := e.getCaller()
-	socketDelay := e.Time().Sub(caller.ReceivedAt)
-	if socketDelay >= time.Millisecond {
-		e.reportSocketDelay(socketDelay)
+	run, c := queryRuns.Get().(*queryRun), e.getConnection()
+	if err := s.beginQuery(e, run); err != nil {
+		e.reportSocketDelay(run.socketDelay, false)
+		run.release()
+		return err
 	}
+	for wakeAt, isDone := run.answer.Resume(); !isDone; wakeAt, isDone = run.answer.Resume() {
+		if c.maySuspend {
+			c.suspendQuery(e, run, wakeAt)
+			return nil
+		}
+		c.task.Wait(wakeAt)
+	}
+	return run.writeAnswer(e)
+}
+
+func (s *Server) beginQuery(e exchange, run *queryRun) *api.Error {
+	caller := e.getCaller()
+	run.receivedAt, run.socketDelay, run.isPoolable = caller.ReceivedAt, e.Time().Sub(caller.ReceivedAt), len(e.PostBody()) <= maxPooledBodyBytes
 	if err := e.admitRead(caller); err != nil {
 		return err
 	}
-	parser := queryParsers.Get().(*request.QueryParser)
-	if len(e.PostBody()) <= maxPooledBodyBytes {
-		defer queryParsers.Put(parser)
-	}
+	parser := &run.parser
 	parser.Clock = s.Router
 	query, err := parser.Parse(e.PostBody(), e.state.Catalog, len(e.state.Map.Shards))
 	if err != nil {
@@ -46,13 +69,29 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	retention := e.state.Catalog.Collection(query.Plan.Collection).Retention
 	s.hideExpired(&query.Plan, retention)
 	query.RetentionChangedAt = retention.GetChangedAt()
-	release, err := s.Router.AdmitBulkQuery(query, caller)
-	if err != nil {
-		return err
+	run.releaseBulk, err = s.Router.AdmitBulkQuery(query, caller)
+	if err == nil {
+		run.query, run.answer, run.shardCount = query, s.Router.BeginQuery(query, caller), len(e.state.Map.Shards)
 	}
-	defer release()
-	answer := s.Router.Query(query, caller)
-	defer answer.Release()
+	return err
+}
+
+func (run *queryRun) release() {
+	if run.answer != nil {
+		run.answer.Release()
+		run.releaseBulk()
+	}
+	if run.isPoolable {
+		run.answer, run.releaseBulk = nil, nil
+		queryRuns.Put(run)
+	}
+}
+
+// writeAnswer sets the response of a query that is done, and releases run.
+func (run *queryRun) writeAnswer(e exchange) (err *api.Error) {
+	defer run.release()
+	parser, query, answer := &run.parser, run.query, run.answer
+	e.reportSocketDelay(run.socketDelay, query.Explain)
 	if err := e.adoptAnswer(answer); err != nil {
 		return err
 	}
@@ -64,7 +103,7 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 	}
 	if answer.IsViewerMissing && query.ViewerRequired {
 		err = api.Errorf(api.CodeShardMissing, "shard %d, which holds the required viewer %q, is missing",
-			shard.ForEntity(query.Viewer.ID, len(e.state.Map.Shards)), query.Viewer.ID)
+			shard.ForEntity(query.Viewer.ID, run.shardCount), query.Viewer.ID)
 	}
 	body := beginObject(e.RequestCtx, err)
 	if err == nil {
@@ -77,16 +116,18 @@ func (s *Server) handleQuery(e exchange) *api.Error {
 		body = append(strconv.AppendBool(append(body, `"viewer_found":`...), answer.IsViewerFound), ',')
 	}
 	if query.Explain {
-		e.reportSocketDelay(socketDelay)
 		body = append(appendJSON(append(body, `"explain":`...), answer.TraceCalls()), ',')
 	}
 	body = append(strconv.AppendBool(append(body, `"viewer_missing":`...), answer.IsViewerMissing), ',')
-	writeBody(e.RequestCtx, err, endWithCoverage(body, answer.Result, caller.ReceivedAt))
+	writeBody(e.RequestCtx, err, endWithCoverage(body, answer.Result, run.receivedAt))
 	return nil
 }
 
-// reportSocketDelay tells the client how long its request waited before the router read it.
-func (e exchange) reportSocketDelay(delay time.Duration) {
+// reportSocketDelay tells the client how long its request waited before the router read it, if that is long or isRequested is set.
+func (e exchange) reportSocketDelay(delay time.Duration, isRequested bool) {
+	if delay < time.Millisecond && !isRequested {
+		return
+	}
 	value := append(make([]byte, 0, 32), "socket;dur="...)
 	e.Response.Header.SetBytesV("Server-Timing", schema.AppendJSONNumber(value, routing.ToMilliseconds(delay)))
 }

@@ -143,8 +143,15 @@ func (s *Server) handleRequest(ctx *fasthttp.RequestCtx) {
 	if err := s.dispatchRequest(ctx); err != nil {
 		writeError(ctx, err)
 	}
-	if id := findRequestID(&ctx.Request.Header); id != nil {
-		ctx.Response.Header.SetBytesV(api.HeaderRequestID, id)
+	if c := ctx.Conn().(*connection); c.suspended.run == nil {
+		s.completeResponse(ctx, findRequestID(&ctx.Request.Header))
+	}
+}
+
+// completeResponse adds what every response has.
+func (s *Server) completeResponse(ctx *fasthttp.RequestCtx, requestID []byte) {
+	if len(requestID) > 0 {
+		ctx.Response.Header.SetBytesV(api.HeaderRequestID, requestID)
 	}
 	if s.drain.closesConnections.Load() {
 		ctx.SetConnectionClose()
