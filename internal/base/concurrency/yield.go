@@ -50,9 +50,10 @@ func YieldProcessor() {
 func isPollDue() bool { return int64(time.Since(processStart)) >= nextPollAt.Load() }
 
 type pollPipe struct {
-	reader syscall.RawConn
-	writer *os.File
-	buffer [1]byte
+	reader           syscall.RawConn
+	writer           *os.File // Keeps writerDescriptor open.
+	writerDescriptor uintptr
+	buffer           [1]byte
 }
 
 func openPollPipe() (*pollPipe, error) {
@@ -61,7 +62,7 @@ func openPollPipe() (*pollPipe, error) {
 		return nil, err
 	}
 	connection, err := reader.SyscallConn()
-	return &pollPipe{reader: connection, writer: writer}, err
+	return &pollPipe{reader: connection, writer: writer, writerDescriptor: writer.Fd()}, err
 }
 
 // waitForPoll makes the pipe readable, and blocks until the runtime's poller reports that.
@@ -69,11 +70,10 @@ func (p *pollPipe) waitForPoll() error {
 	isWritten := false
 	return p.reader.Read(func(descriptor uintptr) (isDone bool) {
 		if isWritten {
-			_, _ = syscall.Read(int(descriptor), p.buffer[:]) // The byte is there.
+			readByte(descriptor, &p.buffer) // The byte is there.
 			return true
 		}
-		_, err := p.writer.Write(p.buffer[:])
-		isWritten = true
-		return err != nil
+		isWritten = writeByte(p.writerDescriptor, &p.buffer)
+		return !isWritten
 	})
 }
