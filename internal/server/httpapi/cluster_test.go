@@ -114,7 +114,8 @@ func requireSuccess[T any](value T, err error) T {
 	return value
 }
 
-func startCluster(t *testing.T) *testCluster {
+// startCluster calls adjustments before the server accepts connections.
+func startCluster(t *testing.T, adjustments ...func(*Server)) *testCluster {
 	logger := slog.New(slog.DiscardHandler)
 	c := &testCluster{T: t, cache: requireSuccess(meta.OpenCache(meta.CacheOptions{Directory: t.TempDir()})), storage: map[shardmap.NodeID]*fakeStorage{}}
 	loop := requireSuccess(eventloop.New(time.Millisecond))
@@ -154,6 +155,9 @@ func startCluster(t *testing.T) *testCluster {
 	})
 	t.Cleanup(nodeRouter.Close)
 	c.server = New(Options{Router: nodeRouter, Loop: loop, Ready: nodeRouter.Ready, Registry: registry, Logger: logger})
+	for _, adjust := range adjustments {
+		adjust(c.server)
+	}
 	listener := requireSuccess(net.Listen("tcp", "127.0.0.1:0"))
 	c.url = "http://" + listener.Addr().String()
 	go func() { _ = c.server.Serve(listener) }()

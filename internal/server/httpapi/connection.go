@@ -263,13 +263,10 @@ func (e exchange) Time() time.Time {
 	return e.RequestCtx.Time()
 }
 
-// measureRouterWait leaves out of the request's wait the time that it spent behind the client's own pipelined requests.
-func (e exchange) measureRouterWait(caller router.Caller) time.Duration {
-	return min(e.Time().Sub(caller.ReceivedAt), e.Time().Sub(e.getConnection().handledAt))
-}
-
+// admitRead leaves out of the request's wait the time that it spent behind the client's own pipelined requests.
 func (e exchange) admitRead(caller router.Caller) *api.Error {
-	return e.getConnection().server.Router.AdmitRead(e.measureRouterWait(caller))
+	c, readAt := e.getConnection(), e.Time()
+	return c.server.admitRead(min(readAt.Sub(caller.ReceivedAt), readAt.Sub(c.handledAt)))
 }
 
 func (e exchange) getCaller() router.Caller {

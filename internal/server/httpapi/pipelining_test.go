@@ -1,13 +1,16 @@
 package httpapi
 
 import (
+	"fmt"
 	"io"
 	"net/http"
-	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/router/routing"
 )
 
 const echoRequest = "POST /echo HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n"
@@ -27,23 +30,23 @@ func TestResponseDoesNotWaitForLaterPipelinedRequests(t *testing.T) {
 // A router with many reads in progress refuses one that has waited 30 ms for it. The test checks the wait that admission
 // gets, because reads that are held in a node are a real overload, for which the router may refuse others.
 func TestWaitBehindOwnPipelinedRequestIsNoOverload(t *testing.T) {
-	const echoTime, probeRequest = 100 * time.Millisecond, "GET /probe HTTP/1.1\r\nHost: localhost\r\n\r\n"
-	c := startCluster(t)
-	c.server.AddRoutes(newEchoRoute(func(int64) { time.Sleep(echoTime) }))
-	waits := make(chan struct{ total, counted time.Duration }, 1)
-	routes := append(slices.Clone(*c.server.routes.Load()), route{method: http.MethodGet, pattern: "/probe", handle: func(_ *Server, e exchange) *api.Error {
-		caller := e.getCaller()
-		waits <- struct{ total, counted time.Duration }{e.Time().Sub(caller.ReceivedAt), e.measureRouterWait(caller)}
-		return nil
-	}})
-	c.server.routes.Store(&routes)
+	const echoTime, explainedQuery = 100 * time.Millisecond, `{"collection":"videos","deadline_ms":20000,"explain":true}`
+	waits, echoEnds := make(chan time.Duration, 1), make(chan time.Time, 1)
+	c := startCluster(t, func(s *Server) {
+		s.admitRead = func(wait time.Duration) *api.Error { waits <- wait; return nil }
+		s.AddRoutes(newEchoRoute(func(int64) { time.Sleep(echoTime); echoEnds <- time.Now() }))
+	})
 
-	requireSuccess(io.WriteString(c.dialRouter(), probeRequest))
-	if wait := <-waits; wait.counted != wait.total {
-		t.Errorf("%v of a single request's wait of %v counts, expected all", wait.counted, wait.total)
+	client := c.dialRouter()
+	requireSuccess(fmt.Fprintf(client, "POST /v1/query HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(explainedQuery), explainedQuery))
+	reported := strings.TrimPrefix(requireSuccess(http.ReadResponse(client.reader, nil)).Header.Get("Server-Timing"), "socket;dur=")
+	if wait := <-waits; routing.ToMilliseconds(wait) != requireSuccess(strconv.ParseFloat(reported, 64)) {
+		t.Errorf("%v of a single request's wait of %s ms counts, expected all", wait, reported)
 	}
-	requireSuccess(io.WriteString(c.dialRouter(), echoRequest+probeRequest))
-	if wait := <-waits; wait.counted < 0 || wait.counted > wait.total-echoTime {
-		t.Errorf("%v of a pipelined request's wait of %v counts, expected none of the %v behind its predecessor", wait.counted, wait.total, echoTime)
+
+	requireSuccess(io.WriteString(c.dialRouter(), echoRequest+formatQuery(2, 200)))
+	wait := <-waits
+	if sinceEcho := time.Since(<-echoEnds); wait < 0 || wait > sinceEcho {
+		t.Errorf("%v of a pipelined request's wait counts, expected at most the %v since its predecessor ended", wait, sinceEcho)
 	}
 }

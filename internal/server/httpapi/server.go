@@ -52,6 +52,7 @@ type Server struct {
 	server         fasthttp.Server
 	routes         atomic.Pointer[[]route]
 	parkedWrites   *parkedWrites
+	admitRead      func(routerWait time.Duration) *api.Error // That of Router.
 	drain          drainState
 	handshakes     *concurrency.Throttle
 	hostWindows    handshakeWindows
@@ -77,6 +78,7 @@ func New(options Options) *Server {
 	s.bodyBudget = bodyBudget{limitBytes: maxReservedBytes, incomplete: map[*upload]struct{}{}}
 	if options.Router != nil {
 		s.bodyBudget.limitBytes = computeBodyLimit(options.Router.MemoryLimitBytes)
+		s.admitRead = options.Router.AdmitRead
 		s.parkedWrites = &parkedWrites{loop: options.Loop, countWaiting: options.Router.CountWaitingWrites}
 	}
 	s.maxIncompleteRequests.Store(int64(s.bodyBudget.limitBytes / incompleteRequestBytes))
