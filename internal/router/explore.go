@@ -9,6 +9,7 @@ import (
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/router/routing"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/server/request"
@@ -40,6 +41,9 @@ var drawStages = [...]drawStage{{nodeCount: 1, poolSize: 120}, {nodeCount: 8, po
 
 // getMaxPriority returns the priority below which a pool of poolSize has count entities, with two standard deviations to spare.
 func (s drawStage) getMaxPriority(count int) float64 {
+	if s.nodeCount == 0 {
+		return 1
+	}
 	return min((float64(count)+2*math.Sqrt(float64(count)))/s.poolSize, 1)
 }
 
@@ -99,6 +103,7 @@ func (a *Answer) runDrawStage(stage drawStage, arrival, deadline time.Time) {
 	drawing.runProfile(&read, &a.rankedPlan.Profile, false)
 	result := drawing.gather.Finish(time.Now())
 	if result.IsRefused || drawing.Refusal != nil {
+		a.exploration.traces = append(a.exploration.traces, api.CallTrace{Node: string(a.router.Self.ID), Purpose: api.PurposeExplore, Outcome: api.ReasonOverloaded})
 		return
 	}
 	a.IsTooLarge = a.IsTooLarge || result.IsTooLarge
@@ -125,8 +130,11 @@ func (a *Answer) addExploredHit(hit query.Hit, stale shard.Set, maxLag time.Dura
 	}
 	if stale.Contains(hitShard) {
 		a.Stale.Add(hitShard)
-		a.MaxLag, a.Reasons = max(a.MaxLag, maxLag), a.Reasons|routing.ReasonReplicationLag
+		a.Reasons |= routing.ReasonReplicationLag
+	} else {
+		maxLag = min(maxLag, stream.StaleAfter) // The replica's other shards may be further behind.
 	}
+	a.MaxLag = max(a.MaxLag, maxLag)
 	start := len(e.memory)
 	e.memory = append(append(append(e.memory, hit.ID...), bytes.TrimSuffix(hit.JSON, []byte("}"))...), `,"explored":true}`...)
 	e.hits = append(e.hits, query.Hit{ID: e.memory[start:][:len(hit.ID)], JSON: e.memory[start+len(hit.ID):]})

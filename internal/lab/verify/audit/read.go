@@ -53,13 +53,18 @@ func (a *auditor) checkRead(event *history.Event) {
 	a.report.ReadsWithStale += min(1, len(r.StaleShards))
 	a.countTopTierUse(r)
 	candidates := a.listCandidates(r)
-	if r.isRankedBySerial() {
+	switch {
+	case r.hasPageSteps():
+		candidates = a.checkPageSteps(r, candidates)
+	case r.isRankedBySerial():
 		candidates = a.selectPageRange(r, candidates)
+		fallthrough
+	default:
+		a.checkHits(r, candidates)
 	}
 	a.checkDeadline(r)
 	a.checkCoverageFormat(r, candidates)
 	a.checkCoverageCause(r)
-	a.checkHits(r, candidates)
 	for _, candidate := range candidates {
 		if !r.isMissing(candidate.shard) {
 			a.checkEntity(r, candidate)
@@ -154,26 +159,28 @@ func (a *auditor) checkCoverageFormat(r *read, candidates []*entity) {
 
 // checkCoverageCause checks that no shard is named unless a fault in force can make it missing or stale.
 func (a *auditor) checkCoverageCause(r *read) {
-	region := r.Exchange.Region
-	isCurrent := slices.Contains(a.getExpectation(r.Start, r.End).Current, region)
-	if isCurrent {
+	if a.mustBeCurrent(r) {
 		a.assert(FalseStale, len(r.StaleShards) == 0, r.Event, "no fault explains %+v", &r.Coverage)
 	}
-	isComplete := slices.Contains(a.getExpectation(r.Start-detectionTime, r.End).Complete, region)
-	if isComplete && r.getDeadline() >= crossRegionDeadline && (isCurrent || r.request.Stale != api.StaleExclude) {
+	if a.mustBeComplete(r) {
 		a.assert(FalseMissing, len(r.MissingShards) == 0, r.Event, "every shard has a reachable replica, yet coverage is %+v", &r.Coverage)
 	}
 }
 
+func (a *auditor) mustBeCurrent(r *read) bool {
+	return slices.Contains(a.getExpectation(r.Start, r.End).Current, r.Exchange.Region)
+}
+
+// mustBeComplete reports whether every shard has a replica that the read can use in time.
+func (a *auditor) mustBeComplete(r *read) bool {
+	isComplete := slices.Contains(a.getExpectation(r.Start-detectionTime, r.End).Complete, r.Exchange.Region)
+	return isComplete && r.getDeadline() >= crossRegionDeadline && (a.mustBeCurrent(r) || r.request.Stale != api.StaleExclude)
+}
+
 func (a *auditor) checkHits(r *read, candidates []*entity) {
 	a.assert(Ranking, len(r.Hits) <= cmp.Or(r.request.Limit, api.DefaultLimit), r.Event, "%d hits exceed the limit", len(r.Hits))
-	isReturned := map[string]bool{}
 	for index, hit := range r.Hits {
-		target := a.getEntity(hit.ID)
-		a.assert(MissingHits, !r.isMissing(target.shard), r.Event, "hit %s is from shard %d, which is listed as missing", hit.ID, target.shard)
-		a.assert(AnswerFormat, hit.Shard == target.shard, r.Event, "hit %s has shard %d; expected %d", hit.ID, hit.Shard, target.shard)
-		a.assert(Ranking, slices.Contains(candidates, target) && !isReturned[hit.ID], r.Event, "hit %s is repeated or does not match", hit.ID)
-		isReturned[hit.ID] = true
+		a.checkHitIdentity(r, index, candidates)
 		if r.isRankedBySerial() {
 			a.checkSerialScore(r, hit)
 		} else if r.hasDerivedScores() {
@@ -195,6 +202,15 @@ func (a *auditor) checkHits(r *read, candidates []*entity) {
 			a.assert(Ranking, isOrdered, r.Event, "hit %s ranks before %s", previous.ID, hit.ID)
 		}
 	}
+}
+
+// checkHitIdentity checks the shard of the hit at index, and that it is one of candidates and no earlier hit.
+func (a *auditor) checkHitIdentity(r *read, index int, candidates []*entity) {
+	hit := r.Hits[index]
+	target, isRepeated := a.getEntity(hit.ID), slices.ContainsFunc(r.Hits[:index], func(earlier api.Hit) bool { return earlier.ID == hit.ID })
+	a.assert(MissingHits, !r.isMissing(target.shard), r.Event, "hit %s is from shard %d, which is listed as missing", hit.ID, target.shard)
+	a.assert(AnswerFormat, hit.Shard == target.shard, r.Event, "hit %s has shard %d; expected %d", hit.ID, hit.Shard, target.shard)
+	a.assert(Ranking, slices.Contains(candidates, target) && !isRepeated, r.Event, "hit %s is repeated or does not match", hit.ID)
 }
 
 func computeScore(weight float64, total int64) float64 {

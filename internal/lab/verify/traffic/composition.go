@@ -11,6 +11,10 @@ import (
 
 // scrollComposedPages reads two pages of a query with named, capped and text sources. An entity's source and group never change.
 func (c *Clients) scrollComposedPages(ctx context.Context, random *rand.Rand, target router) {
+	c.scrollTwoPages(ctx, target, c.newComposedQuery(random))
+}
+
+func (c *Clients) newComposedQuery(random *rand.Rand) api.QueryRequest {
 	number := c.entities.pickNumber(random)
 	request := c.addQueryOptions(random, newGroupQuery(number, PickElement(random, deadlinesMS)))
 	request.Collection, request.RankProfile, request.Limit, request.Cursor = c.collection, history.ProfileNewest, PickElement(random, []int{shortLimit, 10}), new("")
@@ -22,6 +26,10 @@ func (c *Clients) scrollComposedPages(ctx context.Context, random *rand.Rand, ta
 		request.Sources[index].Boost = PickElement(random, []float64{-0.3, 0, 0, 0.1, 0.45})
 		request.Sources[index].MaxHits = PickElement(random, []*int{nil, new(random.IntN(shortLimit))})
 	}
+	return request
+}
+
+func (c *Clients) scrollTwoPages(ctx context.Context, target router, request api.QueryRequest) {
 	for range 2 {
 		var page api.QueryResponse
 		if c.call(ctx, target, history.Exchange{Kind: history.KindQuery, Method: http.MethodPost, Path: "/v1/query"}, request, &page) != nil {

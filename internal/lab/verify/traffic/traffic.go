@@ -103,6 +103,8 @@ func (c *Clients) Start(ctx context.Context) (stop func()) {
 	startClients(1, lifecycleInterval, c.exerciseLifecycle)
 	startClients(1, 2*writeInterval, c.writeEventualOps)
 	startClients(1, burstInterval, c.writeEventualBurst)
+	startClients(1, 4*readInterval, c.scrollRerankedPages)
+	startClients(1, 4*readInterval, c.scrollExploredPages)
 	return func() {
 		cancel()
 		clients.Wait()
