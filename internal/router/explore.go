@@ -90,6 +90,9 @@ func (a *Answer) runDrawStage(stage drawStage, arrival, deadline time.Time) {
 	read := routing.Read{ShardCount: a.gather.ShardCount, Limit: a.rankedPlan.Draw.Count, ExcludeStale: a.query.ExcludeStale, Start: now, Timeout: deadline.Sub(now)}
 	read.Shards = shard.FullSet(read.ShardCount)
 	if stage.nodeCount > 0 {
+		if read.Timeout < a.query.Deadline/4 { // The time is too short for two stages.
+			return
+		}
 		read.Shards, read.Timeout = a.router.tracker.SampleNodeShards(stage.nodeCount), read.Timeout/2
 	}
 	if read.Shards = read.Shards.Subtract(a.Missing); read.Shards.IsEmpty() || read.Timeout <= 0 {

@@ -10,12 +10,18 @@ import (
 
 // A rerank and an exploration are page steps: they follow the read, and turn its merged hits into the page.
 
-// preparePageSteps precedes the read of query.
+// maxExploreReserve is enough for one round of calls within a region.
+const maxExploreReserve = 4 * time.Millisecond
+
+// preparePageSteps precedes the read of query. It shortens the read, so that a node that never answers leaves time for the steps.
 func preparePageSteps(query *request.Query, read *routing.Read) {
-	if query.Rerank.Program != nil { // A node that never answers must leave time for the rerank.
+	if query.Rerank.Program != nil {
 		read.Timeout -= min(2*time.Duration(query.Rerank.EstimateNanoseconds(query.Limit)), read.Timeout/2)
 	}
-	query.Plan.Draw.MaxPriority = drawStages[0].getMaxPriority(query.Plan.Draw.Count)
+	if draw := &query.Plan.Draw; draw.Count > 0 {
+		read.Timeout -= min(read.Timeout/8, maxExploreReserve)
+		draw.MaxPriority = drawStages[0].getMaxPriority(draw.Count)
+	}
 }
 
 // hasFailed reports whether the response is an error, and has no hits.
