@@ -111,7 +111,7 @@ type measurements struct {
 
 func newMeasurements(endpointCount int) measurements {
 	return measurements{
-		Traces:       traceMeasurements{map[string]stepTimes{}, map[string]LastReplies{}},
+		Traces:       traceMeasurements{Steps: map[string]stepTimes{}, LastReplies: map[string]LastReplies{}},
 		WriteLatency: make([][workload.VisibilityCount]histogram, endpointCount), Causes: map[string]int64{},
 	}
 }

@@ -110,6 +110,9 @@ func (s *session) buildPhaseResult(run *phaseRun, m *measurements) *PhaseResult 
 	for visibility := range workload.VisibilityCount {
 		result.WriteLatency = append(result.WriteLatency, s.summarizeWrites(m, visibility)...)
 	}
+	if run.measure != nil {
+		run.measure(result, m)
+	}
 	for _, evaluate := range slices.Concat(run.gates, correctnessGates) {
 		result.Gates = append(result.Gates, evaluate(result))
 	}

@@ -66,6 +66,7 @@ func listScenarios() []scenario {
 		}),
 		newRealViewerScenario(),
 		newNodeShareScenario(),
+		newPersonalisedScenario(),
 	}, listQueryScenarios(), listWriteScenarios(), listFaultScenarios())
 }
 

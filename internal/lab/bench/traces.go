@@ -78,6 +78,8 @@ func (t stepTimes) recordMs(timed step, milliseconds float64) {
 type traceMeasurements struct {
 	Steps       map[string]stepTimes   // By kind of request.
 	LastReplies map[string]LastReplies // By node.
+	// OneCallCount counts those of the QueryCount traced queries that made exactly one call.
+	QueryCount, OneCallCount int64
 }
 
 func (m *traceMeasurements) getSteps(kind string) stepTimes {
@@ -88,6 +90,7 @@ func (m *traceMeasurements) getSteps(kind string) stepTimes {
 }
 
 func (m *traceMeasurements) addFrom(other *traceMeasurements) {
+	m.QueryCount, m.OneCallCount = m.QueryCount+other.QueryCount, m.OneCallCount+other.OneCallCount
 	for kind, times := range other.Steps {
 		for timed, durations := range times {
 			m.getSteps(kind).getHistogram(timed).addFrom(durations)
@@ -152,6 +155,7 @@ func (m *traceMeasurements) recordQuery(kind string, times queryTimes, calls []a
 	steps.getHistogram(stepRouterSocket).recordDuration(times.routerSocket)
 	steps.getHistogram(stepTotal).recordDuration(times.sum())
 	calls = slices.DeleteFunc(calls, func(call api.CallTrace) bool { return call.Purpose == api.PurposeTopTier })
+	m.QueryCount, m.OneCallCount = m.QueryCount+1, m.OneCallCount+countIf(len(calls) == 1)
 	if len(calls) == 0 {
 		steps.getHistogram(stepWithoutCalls).recordDuration(times.router - times.routerSocket)
 		return

@@ -42,6 +42,8 @@ type phase struct {
 	expectedMissing map[string][]int
 	// maxDialCount, if positive, bounds the connections that each workerPool opens at a time. The wait of further requests counts as latency.
 	maxDialCount int
+	// measure, if set, adds figures to the result before the gates read it. It runs in the order of the phases.
+	measure func(*PhaseResult, *measurements)
 	// gates apply in addition to the correctness gates.
 	gates []gateFunc
 }

@@ -147,6 +147,9 @@ func (s *session) verifyQueries(ctx context.Context, result *Verification) error
 		if err != nil {
 			return err
 		}
+		if attempt.answerErr == nil {
+			attempt.answerErr = s.annotateError(s.history.CheckSettledPage(&attempt.query, &attempt.answer), &attempt.query)
+		}
 		result.recordError(&result.WrongQueries, attempt.answerErr)
 		if attempt.answerErr == nil {
 			result.mutex.Lock()

@@ -11,13 +11,14 @@ import (
 
 // Hit is one result of a query.
 type Hit struct {
-	Item     uint32
-	Creator  uint32
-	Shard    int
-	Score    float64
-	Counters workload.Counters
-	Caption  []byte // Set for a search. It may alias the decoded body.
-	Source   workload.Source
+	Item       uint32
+	Creator    uint32
+	Shard      int
+	Score      float64
+	Counters   workload.Counters
+	Caption    []byte // Set for a search. It may alias the decoded body.
+	Source     workload.Source
+	IsExplored bool
 }
 
 // Answer is the response to a query.

@@ -80,6 +80,9 @@ func (s *scanner) readHit(hit *Hit) {
 		case "source":
 			hit.Source = findSource(s.readString())
 			continue
+		case "explored":
+			hit.IsExplored = s.readBool()
+			continue
 		default:
 			s.skipValue()
 			continue

@@ -53,7 +53,7 @@ func (h *History) CheckAnswer(query *workload.Query, answer *Answer, requireSett
 			return fmt.Errorf("hit v%d: item was never uploaded", answer.Hits[position].Item)
 		}
 	}
-	check := hitCheck{history: h, query: query, listsKnown: true}
+	check := hitCheck{history: h, query: query, weights: getAppliedWeights(query, answer), listsKnown: true}
 	if viewer := h.findAppliedViewer(query, answer); viewer != nil {
 		viewer.mutex.Lock()
 		defer viewer.mutex.Unlock()
@@ -90,15 +90,22 @@ func checkOrder(query *workload.Query, hits []Hit, returned *indexFilter) error 
 	if len(hits) > query.Limit {
 		return fmt.Errorf("%d hits exceed limit %d", len(hits), query.Limit)
 	}
+	isByScore := query.Kind != workload.QueryPersonalised
 	for position := range hits {
 		hit := &hits[position]
 		if returned.mayContain(hit.Item) && containsItem(hits[:position], hit.Item) {
 			return fmt.Errorf("hit v%d is returned twice", hit.Item)
 		}
 		returned.addIndex(hit.Item)
-		if position > 0 && !ranksBefore(&hits[position-1], hit) {
+		if hit.IsExplored && isByScore {
+			return fmt.Errorf("hit v%d is explored, but the query does not explore", hit.Item)
+		}
+		if isByScore && position > 0 && !ranksBefore(&hits[position-1], hit) {
 			return fmt.Errorf("hit v%d with score %v is out of order after v%d with score %v", hit.Item, hit.Score, hits[position-1].Item, hits[position-1].Score)
 		}
+	}
+	if !isByScore {
+		return checkPersonalisedOrder(hits)
 	}
 	return nil
 }
@@ -117,6 +124,7 @@ type hitCheck struct {
 	history *History
 	query   *workload.Query
 	lists   viewerLists
+	weights *workload.InterestWeights
 	// listsKnown is false if the server may have used any earlier state of the viewer's sets.
 	listsKnown bool
 }
@@ -150,6 +158,9 @@ func (c *hitCheck) checkHit(hit *Hit, requireSettled bool) error {
 			return err
 		}
 		first, last = getRevisions(state, requireSettled)
+	}
+	if c.query.Kind == workload.QueryPersonalised {
+		return c.checkPersonalisedHit(hit, item.CreatedAtMs, first, last)
 	}
 	boost := hit.Score - c.query.ComputeBaseScore(hit.Counters, item.CreatedAtMs)
 	if !c.isBoostPossible(hit, &facts, boost, first, last) {

@@ -50,9 +50,12 @@ func (h *History) NewSample(query *workload.Query, answer *Answer) *Sample {
 		sample.last = Hit{Item: answer.Hits[count-1].Item, Score: answer.Hits[count-1].Score}
 	}
 	sample.minBaseScore = sample.last.Score - scoreTolerance
-	if query.Mix != workload.MixNone {
+	switch {
+	case query.Kind == workload.QueryPersonalised:
+		sample.setPersonalisedBounds(answer)
+	case query.Mix != workload.MixNone:
 		sample.answer.Hits, sample.minBaseScore = slices.Clone(answer.Hits), sample.minBaseScore-maxSummedBoost
-	} else if query.Kind == workload.QueryFeed {
+	case query.Kind == workload.QueryFeed:
 		sample.minBaseScore -= workload.FollowBoost
 	}
 	return sample
@@ -151,14 +154,22 @@ func (s *omissionScan) getCaption(item uint32, revision workload.Revision) *work
 
 // checkCandidate records candidate, whose Score is its lowest base score, if it is omitted.
 func (s *omissionScan) checkCandidate(sample *Sample, state *itemState, candidate Hit) {
-	boost, matches := s.findLowestBoost(sample, state, &candidate)
-	candidate.Score += boost
-	if !matches || !certainlyRanksBefore(&candidate, &sample.last) || sample.accounted[candidate.Item] {
+	if !s.belongsInPage(sample, state, &candidate) || sample.accounted[candidate.Item] {
 		return
 	}
 	if !sample.mayBeOnEarlierPage(state, &candidate) && sample.answer.isCurrent(s.computeShard(workload.ItemPrefix, candidate.Item)) {
 		sample.omission.Store(new(candidate))
 	}
+}
+
+// belongsInPage reports whether candidate precedes a hit of the sample in all of its possible states. It sets its Score to the lowest of those.
+func (s *omissionScan) belongsInPage(sample *Sample, state *itemState, candidate *Hit) bool {
+	if sample.Query.Kind == workload.QueryPersonalised {
+		return s.belongsInPersonalisedPage(sample, state, candidate)
+	}
+	boost, matches := s.findLowestBoost(sample, state, candidate)
+	candidate.Score += boost
+	return matches && certainlyRanksBefore(candidate, &sample.last)
 }
 
 // findLowestBoost returns the lowest boost of a candidate over its possible states, and whether

@@ -84,6 +84,8 @@ func (w *Workload) AppendOpJSON(buffer []byte, op *Op) []byte {
 		buffer = appendIDMember(append(buffer, `"add":{`...), "follows", CreatorPrefix, op.Lists.Follows...)
 		buffer = appendIDMember(buffer, "hidden", ItemPrefix, op.Lists.Hidden...)
 		buffer = appendIDMember(buffer, "seen", ItemPrefix, op.Lists.Seen...)
+	case OpSetInterests:
+		buffer = w.appendInterests(buffer, op.Entity)
 	case OpImportSeen:
 		buffer = appendIDMember(append(buffer, `"add":{`...), "seen", ItemPrefix, op.Lists.Seen...)
 	}
@@ -163,6 +165,8 @@ func (w *Workload) AppendQueryJSON(buffer []byte, query *Query) []byte {
 	switch query.Kind {
 	case QueryFeed:
 		buffer = appendFilters(appendSources(buffer, query), query)
+	case QueryPersonalised:
+		buffer = appendFilters(w.appendPersonalisation(buffer), query)
 	case QuerySearch:
 		buffer = append(appendText(append(buffer, `"text":"`...), query.Language, query.Words.Values(), true), `",`...)
 		buffer, extraField = appendFilters(buffer, query), `,"caption"`

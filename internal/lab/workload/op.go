@@ -51,6 +51,8 @@ const (
 	OpCreateViewer
 	// OpImportSeen adds Lists.Seen to a viewer that an OpCreateViewer has created.
 	OpImportSeen
+	// OpSetInterests stores a viewer's InterestWeights.
+	OpSetInterests
 )
 
 // IsIncrement reports whether the kind increments a counter.

@@ -31,6 +31,8 @@ const (
 	QueryCreator
 	// QueryHashtag ranks the items that have Hashtag.
 	QueryHashtag
+	// QueryPersonalised is the page that personalised.go describes, of the items of Language.
+	QueryPersonalised
 )
 
 // Query is one read. Every kind returns the creator and the three counters; a search also
@@ -49,7 +51,8 @@ type Query struct {
 	Items          []uint32 // Sorted.
 	Creator        uint32
 	Hashtag        uint16
-	Mix            Mix // Of a QueryFeed.
+	Mix            Mix              // Of a QueryFeed.
+	Weights        *InterestWeights // Of the viewer of a QueryPersonalised.
 	Restrictions
 	// Profile is nil for the profile "hot".
 	Profile *Profile
@@ -81,7 +84,8 @@ type Page struct {
 
 // ExpectsHits reports whether an answer without hits is a blank feed.
 func (q *Query) ExpectsHits() bool {
-	return q.Kind == QueryFeed && q.Language < LanguageCount && q.Restrictions == Restrictions{}
+	isFeed := q.Kind == QueryFeed || q.Kind == QueryPersonalised
+	return isFeed && q.Language < LanguageCount && q.Restrictions == Restrictions{}
 }
 
 // ComputeBaseScore returns an item's score under the query's profile, without a boost.

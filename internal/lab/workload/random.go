@@ -28,6 +28,7 @@ const (
 	purposeTrendMember
 	purposeSeenImport
 	purposeThemeWord
+	purposeInterestWeights
 )
 
 func (w *Workload) deriveRandom(purpose purpose, index uint64) Random {

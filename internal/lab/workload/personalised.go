@@ -1,0 +1,103 @@
+package workload
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/feeddb/feeddb/api"
+)
+
+// The shape of a personalised page: the viewer's weights and follows boost the candidates, a rerank favours likes per
+// view and spaces the creators, and two positions explore the last day's items that have few views.
+const (
+	InterestCount    = 40
+	InterestBoost    = 3
+	RerankCandidates = 200
+	CreatorGap       = 3
+	ExploreViewLimit = 500
+
+	likeRateWeight = 2
+)
+
+// ExploredPositions are the positions of a personalised page that explore.
+var ExploredPositions = [...]int{4, 14}
+
+// InterestWeights is the weights field of a viewer.
+type InterestWeights struct {
+	Topics [InterestCount]uint16
+	Values [InterestCount]float64
+}
+
+// InterestWeights returns a viewer's weights: the boosts of its standard feed, and weaker ones, a quarter of which are dislikes.
+func (w *Workload) InterestWeights(viewer uint32) *InterestWeights {
+	interests, random, weights := w.Interests(viewer), w.deriveRandom(purposeInterestWeights, uint64(viewer)), new(InterestWeights)
+	copy(weights.Values[:], interests.Boosts[:])
+	for count := copy(weights.Topics[:], interests.Topics.Values()); count < InterestCount; {
+		if topic := uint16(w.topics.drawRank(&random)); !slices.Contains(weights.Topics[:count], topic) {
+			weights.Topics[count], weights.Values[count] = topic, float64(1+random.Uint32N(8))/8
+			if random.Uint32N(4) == 0 {
+				weights.Values[count] *= -1
+			}
+			count++
+		}
+	}
+	return weights
+}
+
+// ComputeGain returns what the weighted source adds to the score of an item with topics.
+func (i *InterestWeights) ComputeGain(topics []uint16) float64 {
+	sum, largest := 0.0, 0.0
+	for position, value := range i.Values {
+		if largest = max(largest, math.Abs(value)); slices.Contains(topics, i.Topics[position]) {
+			sum += value
+		}
+	}
+	return InterestBoost * min(max(sum/largest, -1), 1)
+}
+
+// ComputeRerankTerm returns what the expression of a personalised page adds to the usual score.
+func ComputeRerankTerm(counters Counters) float64 {
+	return likeRateWeight * math.Log2(1+100*float64(counters[OpLike])/float64(counters[OpView]+100))
+}
+
+// GetExploreStartMs returns the creation time from which items are explored.
+func (w *Workload) GetExploreStartMs() int64 { return w.epochMs - dayMs }
+
+// BuildPersonalisedViewerSchema returns ViewerSchema with the field that OpSetInterests writes.
+func BuildPersonalisedViewerSchema() api.Schema {
+	schema := ViewerSchema()
+	schema.Fields["interests"] = api.Field{Type: "weights", HalfLife: "72h"}
+	return schema
+}
+
+// NewPersonalisedQuery returns the query for a viewer's personalised page. It requires the viewer's OpSetInterests.
+func (w *Workload) NewPersonalisedQuery(viewer uint32) Query {
+	query := w.NewFeedQuery(viewer)
+	query.Kind, query.Weights = QueryPersonalised, w.InterestWeights(viewer)
+	return query
+}
+
+// appendInterests appends an unclosed "initial" object.
+func (w *Workload) appendInterests(buffer []byte, viewer uint32) []byte {
+	weights := w.InterestWeights(viewer)
+	buffer = append(buffer, `"initial":{"interests":{"value":{`...)
+	for position, topic := range weights.Topics {
+		buffer = append(AppendTopic(append(buffer, '"'), topic), `":`...)
+		buffer = append(strconv.AppendFloat(buffer, weights.Values[position], 'f', -1, 64), ',')
+	}
+	return append(closeList(buffer, '}'), '}')
+}
+
+var personalisedMembers = fmt.Sprintf(`"boost_mode":"sum","sources":[{"field":"creator","in_viewer":"follows","boost":%d},`+
+	`{"field":"topics","weighted_by_viewer":"interests","boost":%d},{}],`+
+	`"rerank":{"candidates":%d,"expression":"score + w * log2(1 + 100 * likes / (views + 100))","parameters":{"w":%d}},`+
+	`"diversity":[{"field":"creator","max_hits":%d,"min_gap":%d}],`+
+	`"explore":{"positions":[%d,%d],"filters":[{"field":"views","lt":%d},{"field":"created_at","gte":"`,
+	FollowBoost, InterestBoost, RerankCandidates, likeRateWeight, MaxCreatorHits, CreatorGap, ExploredPositions[0], ExploredPositions[1], ExploreViewLimit)
+
+// appendPersonalisation appends the members that a personalised query has instead of a feed's sources.
+func (w *Workload) appendPersonalisation(buffer []byte) []byte {
+	return append(appendTimestamp(append(buffer, personalisedMembers...), w.GetExploreStartMs()), `"}]},`...)
+}
