@@ -153,6 +153,15 @@ func checkMissingShards(t tester) {
 	t.sendQuery(viewer+`"limit": 40, "exclude": {"viewer_fields": ["seen"]}`).expectJSON(200, string(partialAnswer)).expectJSON(200, `{"viewer_missing": true}`)
 	t.expectHits(fmt.Sprintf(`"ids": [%q]`, hits[0].ID), hits[0].ID)
 
+	var ranked, positions []string
+	for position, hit := range hits {
+		ranked, positions = append(ranked, fmt.Sprintf(`{"id": %q}`, hit.ID)), append(positions, fmt.Sprint(position))
+	}
+	coverage := fmt.Sprintf(`"degraded": true, "missing_shards": %s`, strings.ReplaceAll(fmt.Sprint(lostShards), " ", ","))
+	t.sendQuery(viewer+`"limit": 40, "rerank": {"candidates": 40, "expression": "live"}`).expectJSON(200, `{"hits": [`+strings.Join(ranked, ", ")+`], `+coverage+`}`)
+	t.sendQuery(viewer+`"limit": 40, "explore": {"positions": [`+strings.Join(positions, ", ")+`, 39]}`).
+		expectJSON(200, `{"hits": [`+strings.Repeat(`{"explored": true}, `, len(hits)-1)+`{"explored": true}], `+coverage+`}`)
+
 	const blocking = `"filters": [{"field": "creator", "not_in_viewer": "follows"}]`
 	t.sendQuery(viewer+blocking).expectError(503, api.CodeShardMissing, "u1")
 	t.sendQuery(`"viewer": {"collection": "users", "id": "u1", "required": false}, `+blocking).expectJSON(200, `{"viewer_missing": true}`)

@@ -72,8 +72,29 @@ func TestMessagesRoundTrip(t *testing.T) {
 	}
 }
 
+// newDrawMessages returns messages whose last part is optional, so that some of their prefixes are valid.
+func newDrawMessages() []message {
+	var hits query.Hits
+	hits.Append(query.Hit{Score: -0.25, ID: []byte("v1"), JSON: []byte("{}")})
+	return []message{
+		&QueryReply{Drawn: DrawnHits{Coverage: stream.Coverage{Serving: shard.SetOf(1, 200), MaxLag: 7}, Hits: hits}},
+		&query.Plan{
+			Sources: []query.Source{{RerankGroup: 1}}, Projection: query.Projection{IsSet: true, ValueFields: []schema.FieldID{3}},
+			Draw: query.Draw{Count: 2, MaxPriority: 0.5, Filters: []query.Condition{{Operator: query.OperatorRange, Maximum: 2}}},
+		},
+	}
+}
+
+func TestDrawsRoundTrip(t *testing.T) {
+	for _, expected := range newDrawMessages() {
+		if decoded, err := decodeLike(expected, expected.AppendTo(nil)); err != nil || fmt.Sprint(decoded) != fmt.Sprint(expected) {
+			t.Errorf("decoded %+v with error %v, expected %+v", decoded, err, expected)
+		}
+	}
+}
+
 func FuzzDecode(f *testing.F) {
-	examples := newExampleMessages()
+	examples := append(newExampleMessages(), newDrawMessages()...)
 	for _, example := range examples {
 		f.Add(example.AppendTo(nil))
 	}

@@ -59,7 +59,11 @@ func (f *fakeStorage) Search(plan *query.Plan, scope *query.Scope, hits *query.H
 			scope.Yield()
 		}
 	}
-	for rank := 0; rank < entityCount && hits.Count < scope.Limit; rank++ {
+	limit := scope.Limit
+	if plan.Draw.ReplacesSearch {
+		limit = plan.Draw.Count
+	}
+	for rank := 0; rank < entityCount && hits.Count < limit; rank++ {
 		id := fmt.Appendf(nil, "v%d", rank)
 		if entityShard := shard.ForEntity(id, shardCount); scope.Shards.Contains(entityShard) && !scope.ViewerList(0).Contains(hasher.ComputeKey(id)) {
 			hits.Append(query.Hit{Score: float64(-rank), ID: id,

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
@@ -58,5 +59,27 @@ func TestRouterRelaysLookupWithinItsRegion(t *testing.T) {
 	lookup.Scope.Limit = 0
 	if callRelay() == nil {
 		t.Error("limit 0 gave no error")
+	}
+}
+
+func TestRelayReturnsAllCandidatesAndTheDrawOfTheViewersNode(t *testing.T) {
+	c := startCluster(t)
+	catalog := *c.cache.Current().Catalog
+	catalog.OpFormat = schema.LatestOpFormat
+	parsed, parseErr := new(request.QueryParser).Parse([]byte(`{"collection": "videos", "viewer": {"collection": "videos", "id": "u7"}, "limit": 5,
+		"exclude": {"viewer_fields": ["seen"]}, "rerank": {"candidates": 60, "expression": "views"}, "explore": {"positions": [0, 3]}}`), &catalog, shardCount)
+	if parseErr != nil {
+		t.Fatal(parseErr)
+	}
+	lookup := storageapi.QueryRequest{
+		TimeLeft: time.Minute, Scope: query.Scope{Shards: shard.FullSet(shardCount), Limit: parsed.Limit}, Viewer: parsed.Viewer, Plan: parsed.Plan.AppendTo(nil),
+	}
+	var reply storageapi.QueryReply
+	body := requireSuccess(c.storage["b0"].transport.Call(t.Context(), "a-router", transport.ClassQuery, storageapi.MethodRelay, lookup.AppendTo(nil)))
+	if err := reply.Decode(body); err != nil || reply.Hits.Count != 60 || reply.Drawn.Hits.Count != 2 {
+		t.Fatalf("error %v, %d candidates and %d drawn hits; expected 60 and 2", err, reply.Hits.Count, reply.Drawn.Hits.Count)
+	}
+	if drawnShards := reply.Drawn.Coverage.Serving; !drawnShards.Contains(shard.ForEntity(lookup.Viewer.ID, shardCount)) || drawnShards.Len() != shardCount/2 {
+		t.Errorf("the draw covers %d shards, expected those of the viewer's node", drawnShards.Len())
 	}
 }

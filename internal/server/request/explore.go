@@ -34,5 +34,5 @@ func (p *QueryParser) readExplore(value, ids jsontree.Value) {
 		p.query.ExploredPositions = append(p.query.ExploredPositions, position)
 	}
 	slices.Sort(p.query.ExploredPositions)
-	plan.Draw.Count = len(p.query.ExploredPositions)
+	plan.Draw.Count, plan.Draw.MaxPriority = len(p.query.ExploredPositions), 1 // The router lowers it for each stage.
 }

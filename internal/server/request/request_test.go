@@ -276,13 +276,14 @@ func FuzzParse(f *testing.F) {
 	rules := newRules(f)
 	for _, seed := range []string{
 		`{"collection":"videos","cursor":"AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"}`,
+		`{"collection":"videos",` + rerankMembers + "," + exploreMembers + `}`,
 		feedQuery, videosSchema, string(newIncrementBatch(rules.Now, 2)),
 		`{"collection":"videos","text":"a","ids":["a"],"page_after":{"score":1,"id":"a"},"filters":[{"field":"views","gt":1.5,"not_in":[2]}]}`,
 		`{"after":"00000000000000ff","ops":[{"collection":"videos","id":"a","set":{"extra":[{}],"topics":[],"quality":1},"remove":{"tags":["a"]}}]}`,
 	} {
 		f.Add([]byte(seed))
 	}
-	var queryParser QueryParser
+	queryParser := QueryParser{Clock: fixedClock(rules.Now)}
 	var writeParser WriteParser
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_, schemaErr := ParseSchema(body)

@@ -1,0 +1,119 @@
+package router
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/model/expression"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/rerank"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/router/routing"
+	"github.com/feeddb/feeddb/internal/rpc/eventloop"
+	"github.com/feeddb/feeddb/internal/server/request"
+)
+
+func TestOnlyALargeRerankWaitsForASlotAndStopsAtTheDeadline(t *testing.T) {
+	program, err := expression.Compile([]byte(strings.Repeat("2 ** 0.5 + ", 30) + "0"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	candidate := query.Hit{JSON: append(query.AppendCandidate(nil, 0, nil, nil, new(query.Source)), "\x01a\x00\x017\x00"...)}
+	for _, testCase := range []struct {
+		candidateCount, freeSlotCount int
+		timeLeft                      time.Duration
+		expected                      *api.Error
+	}{
+		{20, 0, -time.Second, nil},
+		{2000, 1, time.Minute, nil},
+		{2000, 1, -time.Second, errRerankTimeout},
+		{2000, 0, 20 * time.Millisecond, errRerankOverload},
+	} {
+		limiter := &rerankLimiter{slots: semaphore.NewWeighted(int64(testCase.freeSlotCount))}
+		answer := Answer{
+			router: &Router{reranks: limiter, metrics: new(metrics)}, Result: &routing.Result{Hits: slices.Repeat([]query.Hit{candidate}, testCase.candidateCount)},
+			query: &request.Query{Rerank: rerank.Request{Program: program, Collection: new(schema.Collection), Limit: 5, GroupHits: []int{5}}},
+		}
+		answer.mailbox.task = (*eventloop.Loop)(nil).NewTask()
+		answer.rerankHits(time.Now().Add(testCase.timeLeft))
+		if answer.Refusal != testCase.expected || (testCase.expected == nil && len(answer.Hits) != 5) {
+			t.Errorf("%+v: %d hits and the refusal %v", testCase, len(answer.Hits), answer.Refusal)
+		}
+		if !limiter.slots.TryAcquire(int64(testCase.freeSlotCount)) || limiter.waitingCount.Load() != 0 {
+			t.Errorf("%+v: the rerank still holds a slot, or counts as waiting", testCase)
+		}
+	}
+}
+
+// simulateExploration runs stages for many viewers on a pool that is spread over nodeCount nodes. It returns the
+// standard deviation of the items' probabilities divided by their mean, without the sampling error, and the further calls of a page.
+func simulateExploration(stages []drawStage, nodeCount, poolSize int) (deviation, callsPerPage float64) {
+	const positionCount, impressionsPerItem = 2, 200
+	type pick struct {
+		item     int
+		priority float64
+	}
+	random, itemsByNode := rand.New(rand.NewPCG(1, 2)), make([][]int, nodeCount)
+	for item := range poolSize {
+		node := random.IntN(nodeCount)
+		itemsByNode[node] = append(itemsByNode[node], item)
+	}
+	impressions, pageCount, callCount := make([]float64, poolSize), poolSize*impressionsPerItem/positionCount, 0
+	for range pageCount {
+		var explored []int
+		for index := 0; index < len(stages) && len(explored) < positionCount; index++ {
+			nodes := []int{random.IntN(nodeCount)}
+			if index > 0 {
+				nodes = random.Perm(nodeCount)[:cmp.Or(stages[index].nodeCount, nodeCount)]
+				callCount += len(nodes)
+			}
+			var picks []pick
+			maxPriority := stages[index].getMaxPriority(positionCount)
+			for _, node := range nodes {
+				for _, item := range itemsByNode[node] {
+					if priority := random.Float64(); priority < maxPriority {
+						picks = append(picks, pick{item, priority})
+					}
+				}
+			}
+			slices.SortFunc(picks, func(a, b pick) int { return cmp.Compare(a.priority, b.priority) })
+			for _, picked := range picks[:min(len(picks), positionCount)] {
+				if len(explored) < positionCount && !slices.Contains(explored, picked.item) {
+					explored = append(explored, picked.item)
+					impressions[picked.item]++
+				}
+			}
+		}
+	}
+	variance := -float64(impressionsPerItem) // That of sampling.
+	for _, count := range impressions {
+		variance += (count - impressionsPerItem) * (count - impressionsPerItem) / float64(poolSize)
+	}
+	return math.Sqrt(max(variance, 0)) / impressionsPerItem, float64(callCount) / float64(pageCount)
+}
+
+func TestExplorationIsAboutUniformForEveryPoolSize(t *testing.T) {
+	for _, testCase := range []struct {
+		poolSize        int
+		maxCallsPerPage float64
+	}{{20, 72}, {100, 30}, {200, 14}, {1000, 8}, {3000, 5}, {8000, 0.5}} {
+		deviation, callsPerPage := simulateExploration(drawStages[:], 64, testCase.poolSize)
+		t.Logf("%d items: deviation %.3f, %.2f further calls a page", testCase.poolSize, deviation, callsPerPage)
+		if deviation > 0.11 || callsPerPage > testCase.maxCallsPerPage {
+			t.Errorf("%d items: expected a deviation of at most 0.11, and at most %v further calls", testCase.poolSize, testCase.maxCallsPerPage)
+		}
+	}
+	// The planted bug: the viewer's node fills what it can.
+	deviation, _ := simulateExploration([]drawStage{{nodeCount: 1, poolSize: 1}, {}}, 64, 200)
+	if t.Logf("without a maximum priority: deviation %.3f", deviation); deviation < 0.25 {
+		t.Error("expected a deviation of at least 0.25 without a maximum priority")
+	}
+}
