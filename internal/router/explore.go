@@ -69,7 +69,7 @@ func (a *Answer) findLookupDraw() *storageapi.DrawnHits {
 func (a *Answer) explore(arrival, deadline time.Time) {
 	e, stages := &a.exploration, drawStages[:]
 	e.hits, e.memory = e.hits[:0], e.memory[:0]
-	if drawn := a.findLookupDraw(); drawn != nil {
+	if drawn := a.findLookupDraw(); drawn != nil && !a.IsViewerMissing { // It depends on the viewer's lists.
 		for cursor := drawn.Hits.NewCursor(); cursor.Next(); {
 			a.addExploredHit(cursor.Hit, drawn.Coverage.Stale, drawn.Coverage.MaxLag)
 		}
@@ -102,7 +102,10 @@ func (a *Answer) runDrawStage(stage drawStage, arrival, deadline time.Time) {
 	defer drawing.Release()
 	drawing.router, drawing.mailbox.task, drawing.retentionChangedAt = a.router, a.mailbox.task, a.retentionChangedAt
 	drawing.query = &request.Query{Plan: a.rankedPlan.IsolateDraw(nil), ExcludeStale: a.query.ExcludeStale}
-	drawing.query.Plan.Draw.MaxPriority, drawing.knownLists = stage.getMaxPriority(read.Limit), a.gather.ViewerLists()
+	drawing.query.Plan.Draw.MaxPriority = stage.getMaxPriority(read.Limit)
+	if !a.IsViewerMissing {
+		drawing.knownLists = a.gather.ViewerLists()
+	}
 	drawing.runProfile(&read, &a.rankedPlan.Profile, false)
 	result := drawing.gather.Finish(time.Now())
 	if result.IsRefused || drawing.Refusal != nil {

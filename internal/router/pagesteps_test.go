@@ -16,6 +16,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/rerank"
 	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/router/routing"
 	"github.com/feeddb/feeddb/internal/rpc/eventloop"
 	"github.com/feeddb/feeddb/internal/server/request"
@@ -115,5 +116,22 @@ func TestExplorationIsAboutUniformForEveryPoolSize(t *testing.T) {
 	deviation, _ := simulateExploration([]drawStage{{nodeCount: 1, poolSize: 1}, {}}, 64, 200)
 	if t.Logf("without a maximum priority: deviation %.3f", deviation); deviation < 0.25 {
 		t.Error("expected a deviation of at least 0.25 without a maximum priority")
+	}
+}
+
+// The hits of an answer whose viewer is missing must have the scores and filters of empty lists.
+func TestDrawOfALookupIsUnusedOnceTheViewersShardIsMissing(t *testing.T) {
+	lookup := new(readCall)
+	lookup.reply.Drawn.Coverage.Serving = shard.FullSet(8)
+	lookup.reply.Drawn.Hits.Append(query.Hit{ID: []byte("v1"), JSON: []byte("{}")})
+	for isViewerMissing, expectedCount := range map[bool]int{false: 1, true: 0} {
+		answer := Answer{
+			router: &Router{metrics: new(metrics)}, calls: []*readCall{lookup}, Result: &routing.Result{IsViewerMissing: isViewerMissing},
+			query: &request.Query{Limit: 5, ExploredPositions: []int{0}, Deadline: time.Second},
+		}
+		answer.gather.ShardCount = 8
+		if answer.explore(time.Time{}, time.Time{}); len(answer.Hits) != expectedCount {
+			t.Errorf("viewer is missing = %t: %d hits, expected %d", isViewerMissing, len(answer.Hits), expectedCount)
+		}
 	}
 }
