@@ -14,6 +14,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/model/weights"
 	"golang.org/x/sys/unix"
 )
 
@@ -182,6 +183,22 @@ func (n *benchmarkNode) planQuery(drawn workload.Query, lists *workload.ViewerLi
 func (n *benchmarkNode) drawFeed(random *workload.Random) *nodeQuery {
 	viewer := n.DrawViewer(random, workload.Partition{})
 	return n.planQuery(n.NewFeedQuery(viewer), n.GenerateViewerLists(viewer))
+}
+
+// drawPersonalised returns the search for the candidates of a personalised page.
+func (n *benchmarkNode) drawPersonalised(random *workload.Random) *nodeQuery {
+	viewer := n.DrawViewer(random, workload.Partition{})
+	page, interests := n.planQuery(n.NewFeedQuery(viewer), n.GenerateViewerLists(viewer)), n.InterestWeights(viewer)
+	var entries []weights.Entry[float64]
+	for position, topic := range interests.Topics {
+		entries = append(entries, weights.Entry[float64]{Key: workload.AppendTopic(nil, topic), Value: interests.Values[position]})
+	}
+	list := weights.AppendNumberList(nil, &shard.Hasher{Secret: testSecret, ShardCount: benchmarkShardCount}, entries)
+	follows := page.plan.Sources[len(page.plan.Sources)-2]
+	weighted := query.Condition{Operator: query.OperatorIn, Field: n.findField("topics"), Keys: list, IsWeighted: true}
+	page.plan.Sources, page.plan.SumsBoosts = []query.Source{follows, {Condition: weighted, Boost: workload.InterestBoost}, {}}, true
+	page.plan.Projection, page.scope.Limit = query.Projection{IsSet: true, ValueFields: []schema.FieldID{follows.Field}}, workload.RerankCandidates
+	return page
 }
 
 // composeFeed turns a feed into a For You page.

@@ -66,6 +66,7 @@ func (n *benchmarkNode) listFeedCases() []queryCase {
 			n.composeFeed(feed, workload.MixFavorites, workload.LikeRateProfile.Name)
 			feed.scope.Limit = 10
 		}),
+		{"personalised", n.drawPersonalised},
 		compose("for-you-hot", workload.MixFavorites, "hot"),
 		compose("for-you-topics-hot", workload.MixEachTopic, "hot"),
 		{"heavy-viewer", func(random *workload.Random) *nodeQuery {
