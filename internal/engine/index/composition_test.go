@@ -106,6 +106,31 @@ func (f *fixture) checkSufficientLimit(plan *query.Plan, scope query.Scope) {
 	}
 }
 
+// The spare candidates of the second group are all of creators whom the first group has filled.
+func TestSearchWithThePageLimitHoldsItsOwnPage(t *testing.T) {
+	const creatorCount, secondGroupHits = 20, 2
+	f := newFixture(t, newTestSchema(), Options{ShardCount: 4})
+	putEntity := func(topic string, creator, viewCount int) {
+		f.putEntity(fmt.Sprint(topic, creator), f.newValues(map[string]schema.Value{
+			"views": schema.CounterValue(int64(viewCount)), "topics": schema.KeywordsValue(topic), "language": schema.StringValue(schema.TypeKeyword, fmt.Sprint(creator)),
+		}))
+	}
+	for creator := range creatorCount + secondGroupHits {
+		if creator < creatorCount {
+			putEntity("first", creator, 1000-creator)
+		}
+		putEntity("second", creator, 100-creator)
+	}
+	plan := &query.Plan{
+		Profile: *f.collection.FindProfile("top"),
+		Caps:    query.Caps{GroupHits: []int{creatorCount + secondGroupHits, creatorCount, secondGroupHits}, ValueField: f.findField("language"), ValueHits: 1},
+		Sources: []query.Source{{Condition: f.newInCondition("topics", "first"), Group: 1}, {Condition: f.newInCondition("topics", "second"), Group: 2}},
+	}
+	if candidates := f.checkComposedSearch(plan, f.newScope(plan.Caps.PageLimit())); len(candidates) != 2*creatorCount+secondGroupHits {
+		t.Errorf("the search returned %d candidates, expected all %d matches", len(candidates), 2*creatorCount+secondGroupHits)
+	}
+}
+
 func (f *fixture) checkComposedSearch(plan *query.Plan, scope *query.Scope) []query.Hit {
 	if !plan.Caps.IsSet() {
 		return f.checkSearch(plan, scope)

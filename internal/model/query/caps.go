@@ -48,6 +48,18 @@ func (c *Caps) GetSufficientLimit() int {
 	return 2 * c.PageLimit()
 }
 
+// MaxSpareCandidates bounds the candidates beyond the caps that a call asks for, until a reply shows that they are too few.
+const MaxSpareCandidates = 4096
+
+// ProvesOwnPage reports whether a search with scopeLimit and no minimum scores raises that limit
+// until its candidates hold the page of its own shards. Otherwise the limit alone decides whether they do.
+func (c *Caps) ProvesOwnPage(scopeLimit int) bool {
+	if c.ValueHits == 0 || c.CountGroups()*c.PageLimit() > MaxSpareCandidates {
+		return false
+	}
+	return c.PageLimit() <= scopeLimit && scopeLimit < c.GetSufficientLimit()
+}
+
 // GetGroupLimit returns the number of candidates of group that a search with scopeLimit returns at most.
 func (c *Caps) GetGroupLimit(group, scopeLimit int) int {
 	if !c.IsSet() {

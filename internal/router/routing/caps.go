@@ -10,9 +10,6 @@ import (
 // This file builds and proves the page of a query with caps. A reply holds candidates, and marks those after which it
 // omits matches. It proves its shards if the page could take none of those matches from each mark on.
 
-// maxSpareCandidates bounds the candidates beyond the caps that a call asks for, until a reply shows that they are too few.
-const maxSpareCandidates = 4096
-
 // cappedPage is the state of the last merge of a read with caps.
 type cappedPage struct {
 	counter query.PageCounter
@@ -24,7 +21,7 @@ func (r *Read) getInitialFullLimit() int {
 	if r.Caps == nil {
 		return r.Limit
 	}
-	return min(r.Caps.GetSufficientLimit(), r.Limit+maxSpareCandidates/r.Caps.CountGroups())
+	return min(r.Caps.GetSufficientLimit(), r.Limit+query.MaxSpareCandidates/r.Caps.CountGroups())
 }
 
 // mergeCappedHits is the part of mergeHits that follows the opening of the sources.

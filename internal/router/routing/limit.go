@@ -21,8 +21,12 @@ func (s *scheduler) chooseLimit(call *Call) int {
 	if call.IsLookup && s.isListsOnly {
 		return 0
 	}
-	if !s.IsUniform || s.isFirstSearch(call) || call.IsLookup || call.Purpose != PurposePrimary || !call.Peer.region.isHome || t.policy.FullLimit {
+	isOrdinary := call.Purpose == PurposePrimary && call.Peer.region.isHome && !t.policy.FullLimit
+	if !s.IsUniform || !isOrdinary {
 		return s.fullLimit
+	}
+	if s.isFirstSearch(call) || call.IsLookup {
+		return s.chooseFirstLimit()
 	}
 	if len(s.selectGroupMinScores(call)) > 0 {
 		return s.Limit
@@ -36,6 +40,15 @@ func (s *scheduler) chooseLimit(call *Call) int {
 	}
 	mean := share * float64(s.Limit)
 	return min(s.Limit, int(mean+2.5*math.Sqrt(mean*(1-share)))+3)
+}
+
+// chooseFirstLimit returns the limit of a call whose reply must be exact by itself. Candidates for any page cost
+// three times as much as those of the node's own page, which nearly always suffice.
+func (s *scheduler) chooseFirstLimit() int {
+	if s.Caps != nil && s.Caps.ProvesOwnPage(s.Limit) && !s.shouldAvoidRefetch() {
+		return s.Limit
+	}
+	return s.fullLimit
 }
 
 // shouldAvoidRefetch reports whether a refetch would be slow or likely.

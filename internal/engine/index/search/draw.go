@@ -65,7 +65,7 @@ func Draw(store *entity.Store, order *ranking.Ranking, plan *query.Plan, scope *
 	if !d.hasPlanFields() {
 		return picks, 0, query.ErrSchemaUnknown
 	}
-	if scope.Shards.IsEmpty() || !d.prepare() {
+	if scope.Shards.IsEmpty() || !d.prepareSearch(scope.Limit) {
 		return picks, 0, nil
 	}
 	d.picks, d.batch = d.picks[:0], d.batch[:0]

@@ -57,7 +57,7 @@ func (s *searcher) prepareGroups() bool {
 	for index := range s.groups {
 		group := &s.groups[index]
 		group.index, group.positions, group.mask, group.maxBoost = uint16(index), group.positions[:0], 0, math.Inf(-1)
-		group.top.reset(s.store, caps.GetGroupLimit(index, s.scope.Limit), s.top.threshold)
+		group.top.reset(s.store, caps.GetGroupLimit(index, s.limit), s.top.threshold)
 		if index < len(s.scope.GroupMinScores) {
 			group.top.raiseThreshold(s.scope.GroupMinScores[index])
 		}
@@ -186,7 +186,7 @@ func (s *searcher) findPageEnd() {
 	if uncapped.isFull() {
 		endScore = uncapped.threshold
 	}
-	if usableCount >= s.scope.Limit && s.mergeGroups() {
+	if usableCount >= s.limit && s.mergeGroups() {
 		endScore = max(endScore, s.mergedHits[len(s.mergedHits)-1].score)
 	}
 	if math.IsInf(endScore, -1) {
@@ -213,7 +213,7 @@ func (s *searcher) mergeGroups() (isFull bool) {
 	if !s.mayOverfill {
 		return false
 	}
-	s.pageCounter.Reset(&s.plan.Caps, s.scope.Limit)
+	s.pageCounter.Reset(&s.plan.Caps, s.limit)
 	for index, merged := range s.mergedHits {
 		if s.pageCounter.AddHit(merged.row.tag) && s.pageCounter.IsFull() {
 			s.mergedHits = s.mergedHits[:index+1]
@@ -232,4 +232,33 @@ func (s *searcher) finishGroups() {
 		s.mergedHits[len(s.mergedHits)-1].row.tag.Omissions |= query.OmitsAll
 	}
 	s.top = topHits{store: s.store, hits: s.mergedHits}
+}
+
+// raiseLimitForOwnPage follows finishGroups. It reports whether it has raised the limit, because
+// the caller relies on the candidates to hold the page of these shards, and they may not.
+func (s *searcher) raiseLimitForOwnPage() bool {
+	const minSpareCount, growthFactor = 12, 4
+	caps, hasMinScores := &s.plan.Caps, s.scope.HasMinScore || len(s.scope.GroupMinScores) > 0
+	if hasMinScores || !caps.ProvesOwnPage(s.limit) || s.holdsOwnPage() {
+		return false
+	}
+	s.limit = min(caps.PageLimit()+max(growthFactor*(s.limit-caps.PageLimit()), minSpareCount), caps.GetSufficientLimit())
+	return true
+}
+
+// holdsOwnPage reports whether no match that the result omits could be in the page that its hits make.
+func (s *searcher) holdsOwnPage() bool {
+	counter := &s.pageCounter
+	counter.Reset(&s.plan.Caps, s.plan.Caps.PageLimit())
+	for _, merged := range s.top.hits {
+		tag := merged.row.tag
+		if counter.AddHit(tag) && counter.IsFull() {
+			return true
+		}
+		_, isGroupFull := counter.FindGroupEnd(int(tag.Group))
+		if _, isValueFull := counter.FindValueEnd(tag.ValueKey); tag.Omissions.MayAffectPage(isGroupFull, isValueFull) {
+			return false
+		}
+	}
+	return true
 }

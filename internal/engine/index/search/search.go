@@ -27,6 +27,7 @@ type searcher struct {
 	scorer  ranking.Scorer
 	plan    *query.Plan
 	scope   *query.Scope
+	limit   int // Scope.Limit, unless an earlier attempt had too few candidates.
 	timer   timer
 
 	rowFilters, recordFilters []condition
@@ -69,17 +70,30 @@ var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
 func Run(store *entity.Store, order *ranking.Ranking, heads *head.Cache, plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
 	s := searcherPool.Get().(*searcher)
 	defer searcherPool.Put(s)
-	s.store, s.layout, s.ranking, s.plan, s.scope = store, store.Layout(), order, plan, scope
-	if !s.hasPlanFields() {
-		return query.ErrSchemaUnknown
+	s.store, s.ranking, s.scope, s.limit = store, order, scope, scope.Limit
+	for isFinal := false; !isFinal; {
+		s.layout, s.plan = store.Layout(), plan
+		if !s.hasPlanFields() {
+			return query.ErrSchemaUnknown
+		}
+		if scope.Limit <= 0 || scope.Shards.IsEmpty() || !s.prepareSearch(s.limit) {
+			return nil
+		}
+		isFinal = s.findHits(heads)
+		hits.Candidates += s.candidateCount
+		if s.timer.hasExpired {
+			return query.ErrDeadlineExceeded
+		}
 	}
-	if scope.Limit <= 0 || scope.Shards.IsEmpty() || !s.prepare() {
-		return nil
-	}
+	return s.renderHits(hits)
+}
+
+// findHits sets top to the result. It returns false if the search must be repeated.
+func (s *searcher) findHits(heads *head.Cache) (isFinal bool) {
 	switch {
-	case plan.HasIDs:
+	case s.plan.HasIDs:
 		s.searchIDs()
-	case order != nil:
+	case s.ranking != nil:
 		s.searchRanking(heads)
 		if s.head != nil {
 			s.reportHeadCosts()
@@ -87,18 +101,14 @@ func Run(store *entity.Store, order *ranking.Ranking, heads *head.Cache, plan *q
 	default:
 		s.searchAllSlots()
 	}
-	areBoundsValid := !plan.SumsBoosts || s.searchOutliers()
-	hits.Candidates += s.candidateCount
-	if s.timer.hasExpired {
-		return query.ErrDeadlineExceeded
+	if !s.isComposed {
+		return true
 	}
-	if !areBoundsValid {
-		return Run(store, order, heads, plan, scope, hits)
+	if s.plan.SumsBoosts && !s.searchOutliers() {
+		return false
 	}
-	if s.isComposed {
-		s.finishGroups()
-	}
-	return s.renderHits(hits)
+	s.finishGroups()
+	return !s.raiseLimitForOwnPage()
 }
 
 func (s *searcher) searchRanking(heads *head.Cache) {
@@ -156,8 +166,9 @@ func (s *searcher) hasPlanFields() bool {
 	return hasFields && (len(s.plan.Fields) == 0 || int(slices.Max(s.plan.Fields)) < len(fields))
 }
 
-// prepare resets the searcher for its plan, and reports whether anything can match.
-func (s *searcher) prepare() bool {
+// prepareSearch resets the searcher for its plan, and reports whether anything can match.
+func (s *searcher) prepareSearch(limit int) bool {
+	s.limit = limit
 	if s.ranking != nil {
 		s.scorer = s.ranking.Scorer
 	} else {
@@ -170,12 +181,12 @@ func (s *searcher) prepare() bool {
 	for _, term := range s.text.Terms {
 		s.requiredTerms = append(s.requiredTerms, entity.TermKey(entity.TextField, term))
 	}
-	s.accepted.reset(s.scope.Limit)
+	s.accepted.reset(s.limit)
 	threshold := math.Inf(-1)
 	if s.scope.HasMinScore {
 		threshold = s.scope.MinScore
 	}
-	s.top.reset(s.store, s.scope.Limit, threshold)
+	s.top.reset(s.store, s.limit, threshold)
 	s.rowPool.reset()
 	clear(s.rows[:])
 	s.slots, s.rowCount, s.candidateCount, s.rejectedCount = s.slots[:0], 0, 0, 0

@@ -16,7 +16,7 @@ func VisitBest(store *entity.Store, order *ranking.Ranking, plan *query.Plan, sc
 	if !s.hasPlanFields() {
 		return query.ErrSchemaUnknown
 	}
-	if !s.prepare() {
+	if !s.prepareSearch(scope.Limit) {
 		return nil
 	}
 	s.top.sortsInBulk = true
