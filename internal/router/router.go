@@ -75,6 +75,7 @@ type Router struct {
 // New starts a Router. Its cache need not have a state yet.
 func New(options Options) *Router {
 	r := &Router{Options: options, bulk: newBulkLimiter(), reranks: newRerankLimiter(), pacerTurn: make(chan struct{}, 1), tracker: routing.NewTracker(options.Self.Region, rand.Uint64())}
+	r.tracker.Admission.GetBusyTime = options.Loop.GetBusyTime
 	r.metrics = newMetrics(options.Registry, r.tracker)
 	r.writeRounds = newWriteRounds(options.Registry)
 	registerControlGauges(r)

@@ -32,14 +32,21 @@ const (
 	saturatedWait         = 8 * time.Millisecond
 	saturationTicks       = 4
 	saturationMemoryTicks = 20
+	// A router that has had nothing to do within its last maxShortBacklog of work has processors to spare. Its reads
+	// then waited for a pause, which refusals do not shorten. It still refuses those that have waited maxUsefulDelay.
+	maxShortBacklog = 25 * time.Millisecond
+	maxUsefulDelay  = 3 * api.DefaultDeadline
 )
 
 // Admission refuses the reads that would be late, or would make others late. Its exported methods are safe for concurrent use.
 //
 // Overload is a lack of processors, since only then does a refusal help other reads. So the signals are the time that calls
 // wait for a node's processors, as their replies report it, and the time that reads wait for this router. The wait for a batch,
-// the round trip and one slow node are no signal.
+// the round trip, one slow node and a pause of the router are no signal.
 type Admission struct {
+	// GetBusyTime, if set before the first read, returns the router's work since it last had none.
+	GetBusyTime func() time.Duration
+
 	reads, scattered concurrencyLimit
 	isDisabled       atomic.Bool
 	// Since the last tick: the answered weight, the reads that arrived, and the sum of all waits for this router.
@@ -82,7 +89,12 @@ func (a *Admission) Admit(socketDelay time.Duration) bool {
 	a.recordRouterWait(socketDelay)
 	// A few overdue reads follow a pause of an idle router, and can still be answered. Many would time out behind each other.
 	isTimely := socketDelay <= readTarget || a.reads.inProgress.Load() < minAdmissionLimit
+	isTimely = isTimely || (socketDelay <= maxUsefulDelay && a.hasShortBacklog())
 	return (isTimely && a.reads.hasCapacity()) || a.isDisabled.Load()
+}
+
+func (a *Admission) hasShortBacklog() bool {
+	return a.GetBusyTime != nil && a.GetBusyTime() < maxShortBacklog
 }
 
 // recordRouterWait adds a time in which a read was ready to run.
@@ -118,7 +130,7 @@ func (a *Admission) endTick(nodeWait time.Duration, nodeCount int) (readCount fl
 }
 
 func (a *Admission) updateSaturation(routerWait time.Duration) (isSaturated bool) {
-	if routerWait <= saturatedWait {
+	if routerWait <= saturatedWait || a.hasShortBacklog() {
 		a.delayedTickCount, a.remainingSaturatedTicks = 0, max(a.remainingSaturatedTicks-1, 0)
 	} else if a.delayedTickCount++; a.delayedTickCount >= saturationTicks || a.isSaturated() {
 		a.remainingSaturatedTicks = saturationMemoryTicks

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -37,6 +38,7 @@ type workerPool struct {
 	// until their tasks wait. They are then active again, and surplusCount workers exit instead of parking.
 	generation, surplusCount int
 	meanTaskTime             time.Duration
+	busyTime                 time.Duration // The result of GetBusyTime.
 
 	wakeups    chan struct{} // Has room for every parked worker.
 	goroutines sync.WaitGroup
@@ -44,6 +46,18 @@ type workerPool struct {
 
 func (p *workerPool) recordTaskTime(elapsed time.Duration) {
 	p.meanTaskTime += (min(elapsed, maxRoundTime) - p.meanTaskTime) / taskTimeWindow
+	p.busyTime += min(elapsed, maxRoundTime) / time.Duration(max(p.activeCount, 1))
+}
+
+// GetBusyTime returns for how long the workers have run tasks since one of them last had none. No task counts for
+// over maxRoundTime, so a pause of the process adds only the work of its backlog. A nil Loop cannot tell, and returns the maximum.
+func (l *Loop) GetBusyTime() time.Duration {
+	if l == nil {
+		return math.MaxInt64
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.workers.busyTime
 }
 
 // isBehind reports whether a parked worker should help with queuedCount tasks.
@@ -88,6 +102,9 @@ func (l *Loop) runWorker() {
 			l.watchdog.beginRound(l.lastPoll)
 		}
 		hasFlushed := l.runRoundLocked()
+		if !l.hasTasksLocked() {
+			l.workers.busyTime = 0
+		}
 		switch hasSlept = false; {
 		case l.isClosed:
 		case hasFlushed && l.hasTasksLocked():
