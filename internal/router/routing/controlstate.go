@@ -18,7 +18,7 @@ func (t *Tracker) GetControlState(now time.Time) ControlState {
 	defer t.mutex.Unlock()
 	reads, scattered := &t.Admission.reads, &t.Admission.scattered
 	state := ControlState{
-		QueueDelay: t.nodeWait.getLoad(), TimerDelay: t.timerDelay.getDelay(), HedgeTokens: t.hedging.tokens,
+		QueueDelay: t.nodeWait.getLoad(), TimerDelay: t.timerDelay.getPeak(), HedgeTokens: t.hedging.tokens,
 		ReadLimit: float64(reads.limit.Load()) / queryWeight, ReadsInProgress: float64(reads.inProgress.Load()) / queryWeight,
 		ScatterLimit: float64(scattered.limit.Load()) / queryWeight, ScatteredInProgress: float64(scattered.inProgress.Load()) / queryWeight,
 	}

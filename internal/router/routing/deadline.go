@@ -23,19 +23,32 @@ const (
 	lateTimeoutFactor = 3
 )
 
-// timerDelay is a decaying maximum of how late the router has woken its reads. Concurrent updates may be lost.
-type timerDelay struct{ nanoseconds atomic.Int64 }
+// timerDelay describes how late the router has woken its reads. Concurrent updates may be lost.
+type timerDelay struct{ peak, mean atomic.Int64 }
 
-func (d *timerDelay) getDelay() time.Duration { return time.Duration(d.nanoseconds.Load()) }
+// getPeak returns a decaying maximum, which includes the router's recent pauses.
+func (d *timerDelay) getPeak() time.Duration { return time.Duration(d.peak.Load()) }
+
+// getDelay returns how long before its deadline a read must finish: the peak, unless most timers are punctual.
+// One pause does not predict another, and finishing early makes an answer incomplete.
+func (d *timerDelay) getDelay() time.Duration {
+	return min(3*time.Duration(d.mean.Load()), d.getPeak(), maxEarlyFinish)
+}
 
 func (d *timerDelay) recordDelay(delay time.Duration) {
-	if delay > d.getDelay() {
-		d.nanoseconds.Store(int64(min(delay, maxEarlyFinish)))
+	if delay > d.getPeak() {
+		d.peak.Store(int64(min(delay, minLongPause)))
+	}
+	if mean := d.mean.Load(); delay >= 0 { // A reply has woken the read otherwise.
+		d.mean.Store(mean + (int64(min(delay, maxEarlyFinish))-mean)/16)
 	}
 }
 
-// recordTick halves the delay in about five ticks.
-func (d *timerDelay) recordTick() { d.nanoseconds.Store(d.nanoseconds.Load() * 7 / 8) }
+// recordTick halves the delays in about five ticks.
+func (d *timerDelay) recordTick() {
+	d.peak.Store(d.peak.Load() * 7 / 8)
+	d.mean.Store(d.mean.Load() * 7 / 8)
+}
 
 // timing holds what a Gather needs to adapt Read.Start and Read.Timeout to delays of the router itself.
 type timing struct {

@@ -35,7 +35,8 @@ func (modelTier) RecordOutcome(bool) {}
 // attachTier makes read a proven feed, or else a search that calls every node.
 func (m *model) attachTier(read *Read) {
 	read.HasViewer = m.random.Float64() < m.feedShare
-	read.TopTier, read.TopTierShards = modelTier{m, read.HasViewer && !m.hasUnprovenFeeds}, read.Shards.Subtract(m.withdrawnShards)
+	isUnproven := m.hasUnprovenFeeds || m.unprovenFeedShare > 0 && m.random.Float64() < m.unprovenFeedShare
+	read.TopTier, read.TopTierShards = modelTier{m, read.HasViewer && !isUnproven}, read.Shards.Subtract(m.withdrawnShards)
 }
 
 const (
@@ -88,7 +89,13 @@ var faultCases = []faultCase{
 var faultOutcomes = map[string][2]outcomes{}
 
 func (c *faultCase) runPhases(t *testing.T) (during, after outcomes) {
-	m := newModel(t, 1, []int{c.nodeCount, c.nodeCount, c.nodeCount}, distantRoundTrips)
+	during, after = c.runSeed(t, 1)
+	faultOutcomes[c.name] = [2]outcomes{during, after}
+	return during, after
+}
+
+func (c *faultCase) runSeed(t *testing.T, seed uint64) (during, after outcomes) {
+	m := newModel(t, seed, []int{c.nodeCount, c.nodeCount, c.nodeCount}, distantRoundTrips)
 	callShare := 1 - matrixFeedShare + matrixFeedShare/float64(c.nodeCount)
 	m.read.Limit, m.feedShare, m.serviceTime = 5, matrixFeedShare, scaleDuration(time.Second, 0.7/matrixRate/callShare)
 	m.runQueries(matrixRate, matrixDuration/4)
@@ -97,9 +104,7 @@ func (c *faultCase) runPhases(t *testing.T) (during, after outcomes) {
 	m.feedShare, m.withdrawnShards, m.stallProbability, m.lossProbability = matrixFeedShare, shard.Set{}, 0, 0
 	m.nodes["a000"].isKilled, m.nodes["a001"].isKilled, m.nodes["a001"].roundTrip = false, false, m.nodes["a000"].roundTrip
 	m.runQueries(matrixRate, matrixDuration/4)
-	after = m.runQueries(matrixRate, matrixDuration/4)
-	faultOutcomes[c.name] = [2]outcomes{during, after}
-	return during, after
+	return during, m.runQueries(matrixRate, matrixDuration/4)
 }
 
 func (o outcomes) checkLatency() error {
@@ -118,6 +123,14 @@ func TestFaultsAtSeventyPercentOfCapacity(t *testing.T) {
 		}
 		if err := during.checkLatency(); err != nil && testCase.name != lateFaultName {
 			t.Errorf("%s: %v", testCase.name, err)
+		}
+	}
+}
+
+func TestOneSlowNodeOrRareStallsLeaveAnswersComplete(t *testing.T) {
+	for _, name := range []string{"pause-node", "slow-node", "stalls"} {
+		if during := getFaultOutcomes(t, name); min(during.getCompleteShare(), during.getCompleteFeedShare()) < 0.999 {
+			t.Errorf("%s: %v; expected 99.9%% of the answers and of the feeds to be complete", name, during)
 		}
 	}
 }

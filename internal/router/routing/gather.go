@@ -149,7 +149,7 @@ func (g *Gather) ViewerLists() []query.KeyList { return g.viewerLists }
 func (g *Gather) Advance(now time.Time) (calls []Call, wakeAt time.Time, isDone bool) {
 	g.recordRouterWait(now)
 	delay := now.Sub(g.wakeAt)
-	if len(g.attempts) > 0 {
+	if len(g.attempts) > 0 || !g.batchTime.IsZero() {
 		g.tracker.timerDelay.recordDelay(delay)
 	}
 	if delay > minRouterDelay && g.merged.IsEmpty() {
@@ -162,11 +162,14 @@ func (g *Gather) Advance(now time.Time) (calls []Call, wakeAt time.Time, isDone 
 	if g.result.IsRefused {
 		return nil, now, true
 	}
-	g.wakeAt = g.getBatchTime(now)
+	isFirstWait := g.batchTime.IsZero()
+	g.wakeAt, g.outbox = g.getBatchTime(now), g.outbox[:0]
 	if now.Before(g.wakeAt) {
-		return nil, g.wakeAt, false
+		if isFirstWait {
+			g.sendRemoteCalls(now)
+		}
+		return g.outbox, g.wakeAt, false
 	}
-	g.outbox = g.outbox[:0]
 	g.wakeAt, isDone = g.planCalls(now)
 	if isDone && g.isLookupPending && !g.ViewerRequired && g.merged.IsEmpty() && !g.TopTierShards.IsEmpty() {
 		g.beginFallback()

@@ -35,8 +35,24 @@ func (h *hedging) endTick() {
 	h.tokens = min(h.tokens, h.getCapacity())
 }
 
-func (h *hedging) takeToken(isEssential bool) bool {
-	if h.tokens < 1 && (!isEssential || h.tokens < 1-max(h.getCapacity()/4, minHedgeCapacity)) {
+// hedgePriority says how much of the budget a hedge must leave to those that are more likely to be needed.
+type hedgePriority uint8
+
+const (
+	priorityPrecaution hedgePriority = iota // The call is not late yet, but later no other replica could answer in time.
+	priorityOverdue                         // The call is late.
+	priorityLongTail                        // The call is late, and its node often stays paused.
+	priorityStalled                         // The call is not merely queued.
+	priorityEssential                       // The whole node has stopped, or the answer would be blank or lose its only call.
+)
+
+func (h *hedging) getReserve(priority hedgePriority) float64 {
+	capacity := h.getCapacity()
+	return [...]float64{capacity * 3 / 4, capacity / 4, capacity / 8, 1, 1 - max(capacity/4, minHedgeCapacity)}[priority]
+}
+
+func (h *hedging) takeToken(priority hedgePriority) bool {
+	if h.tokens < h.getReserve(priority) {
 		return false
 	}
 	h.tokens--
@@ -47,7 +63,7 @@ func (h *hedging) takeToken(isEssential bool) bool {
 func (h *hedging) chargeCalls(count int) { h.tokens -= (1 + hedgeTokensPerCall) * float64(count) }
 
 // isDepleted reports whether the budget is below a quarter. The remainder is for calls that have stalled.
-func (h *hedging) isDepleted() bool { return h.tokens < h.getCapacity()/4 }
+func (h *hedging) isDepleted() bool { return h.tokens < h.getReserve(priorityOverdue) }
 
 func (h *hedging) isOverdrawn() bool { return h.tokens < 0 }
 

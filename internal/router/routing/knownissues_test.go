@@ -25,7 +25,7 @@ func TestKnownIssuePausedRouterAnswersLate(t *testing.T) {
 
 func TestKnownIssueFaultsDegradeAnswersBelowCapacity(t *testing.T) {
 	for name, minShare := range map[string]float64{
-		"pause-node": 0.999, "slow-node": 0.999, "stalls": 0.999, "node-stalls": 0.99, "packet-loss": 0.99,
+		"node-stalls": 0.99, "packet-loss": 0.99,
 	} {
 		t.Run(name, func(t *testing.T) {
 			var violation error

@@ -76,7 +76,14 @@ func (g *Gather) isFallbackUseful(lookup *Call, now time.Time) bool {
 	t := g.tracker
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return !g.isExpensive && !g.mayBeProven() && !t.hedging.isOverdrawn() && (!t.queueDelay.isCongested() || lookup.isStalled(now, g.Timeout/4))
+	switch {
+	case g.isExpensive, g.mayBeProven():
+		return false
+	case lookup.isStalled(now, g.Timeout/4):
+		return !t.hedging.isOverdrawn()
+	default:
+		return !t.queueDelay.isCongested() && t.hedging.tokens >= t.hedging.getReserve(priorityPrecaution)
+	}
 }
 
 // completeLookup discards the fallback, whose hits are based on empty lists, and charges its calls to the hedge budget.

@@ -38,6 +38,7 @@ type modelNode struct {
 	refusal                   storageapi.Refusal
 	lag                       time.Duration
 	busyUntil                 time.Time
+	pauses                    *pauseSchedule
 	connections               [LaneCount][2]modelConnection // The directions of calls and of replies.
 	hits                      []query.Hit                   // Of its shards, in answer order.
 }
@@ -62,12 +63,23 @@ func (m *model) transmit(c *modelConnection, sentAt time.Time) time.Time {
 	return c.lastArrival
 }
 
+// exchangeMessages returns when node starts on a request that is sent at sentAt, and when its reply arrives.
+func (m *model) exchangeMessages(node *modelNode, connection *[2]modelConnection, sentAt time.Time, serviceTime time.Duration) (deliveredAt, replyAt time.Time) {
+	if node.pauses != nil {
+		deliveredAt = m.crossSlowMachine(node, &connection[0], sentAt)
+		return deliveredAt, m.crossSlowMachine(node, &connection[1], deliveredAt.Add(serviceTime)).Add(node.roundTrip)
+	}
+	deliveredAt = m.transmit(&connection[0], sentAt)
+	return deliveredAt, m.transmit(&connection[1], deliveredAt.Add(serviceTime)).Add(node.roundTrip)
+}
+
 // outcomes counts what happened to the queries of a model.
 type outcomes struct {
 	queries, complete, stale, blank, refused, fetchedHits int
 	feeds, completeFeeds, blankFeeds                      int // Of the queries with a viewer.
 	calls                                                 [PurposeRefetch + 1]int
 	maxLatency                                            time.Duration
+	good, remoteCalls, divertedLookups                    int // A good answer is complete, and leaves within queryTimeout + 1 ms.
 }
 
 func (o outcomes) getCompleteShare() float64 { return float64(o.complete) / float64(o.queries) }
@@ -113,6 +125,11 @@ type model struct {
 	withdrawnShards    shard.Set // Those that the top tier lacks.
 	reportsYieldTime   bool      // A call starts at once, and waits for the others while it runs.
 	hasUnprovenFeeds   bool
+	unprovenFeedShare  float64
+	routerPauses       *pauseSchedule
+	queryCost          time.Duration      // Of the router's only thread.
+	backlogWork        time.Duration      // The queryCost since the router last had nothing to do.
+	eventDueAt         time.Time          // Of the event that is running.
 	sendTimes          map[time.Time]bool // If not nil, it receives those of the calls other than lookups.
 	lastResult         *Result
 }
@@ -187,7 +204,10 @@ func (m *model) repeat(interval time.Duration, run func()) {
 func (m *model) runFor(duration time.Duration) {
 	for end := m.now.Add(duration); m.now.Before(end); {
 		next := heap.Pop(&m.events).(event)
-		m.now = selectLater(m.now, next.at)
+		if next.at.After(m.now) {
+			m.now, m.backlogWork = next.at, 0
+		}
+		m.now, m.eventDueAt = m.routerPauses.getFinishTime(m.now, m.now, 0), next.at
 		next.run()
 	}
 }
@@ -206,7 +226,8 @@ func (m *model) tick() {
 			continue
 		}
 		connection := m.getConnection(node, probe.Lane)
-		m.scheduleAt(m.transmit(&connection[1], m.transmit(&connection[0], selectLater(m.now, node.silentUntil))).Add(node.roundTrip), func() {
+		_, replyAt := m.exchangeMessages(node, connection, selectLater(m.now, node.silentUntil), 0)
+		m.scheduleAt(replyAt, func() {
 			if peer.IsRelay {
 				m.tracker.ObserveRelayProbe(peer, sentAt, m.now)
 				return
@@ -247,15 +268,20 @@ func (m *model) startQuery() {
 	if read.HasViewer {
 		m.feeds++
 	}
-	if !m.tracker.Admission.Admit(m.socketDelay) {
+	socketDelay := m.socketDelay
+	if m.routerPauses != nil {
+		socketDelay = m.now.Sub(m.eventDueAt)
+	}
+	if !m.tracker.Admission.Admit(socketDelay) {
 		m.refused++
 		return
 	}
-	read.Start, read.ViewerShard = m.now.Add(-m.socketDelay), shard.ID(m.random.IntN(m.viewerShardCount))
+	read.Start, read.ViewerShard = m.now.Add(-socketDelay), shard.ID(m.random.IntN(m.viewerShardCount))
 	q := &modelQuery{arrival: read.Start}
 	if read.TopTier == nil || !read.HasViewer {
 		q.attempts = make([]attempt, 0, len(m.nodes)/3+2)
 	}
+	m.now, m.backlogWork = m.now.Add(m.queryCost), m.backlogWork+m.queryCost
 	q.Begin(m.tracker, &read)
 	m.advanceQuery(q)
 }
@@ -299,6 +325,8 @@ func (m *model) wakeQuery(q *modelQuery, wakeAt time.Time) {
 
 func (m *model) sendCall(q *modelQuery, call Call) {
 	m.calls[call.Purpose]++
+	incrementIf(&m.remoteCalls, call.RoundTrip > 0)
+	incrementIf(&m.divertedLookups, call.RoundTrip > 0 && call.IsLookup && call.Purpose != PurposeHedge)
 	deliver := func(at time.Time, observe, handle func()) {
 		m.scheduleAt(at, func() {
 			observe()
@@ -319,8 +347,8 @@ func (m *model) sendCall(q *modelQuery, call Call) {
 		queue = cmp.Or(m.nodes["a"+call.Peer.ID[1:]], m.nodes["a000"])
 	}
 	start := selectLater(selectLater(m.now, node.silentUntil), queue.busyUntil)
-	deliveredAt := m.transmit(&connection[0], start)
-	replyAt := m.transmit(&connection[1], deliveredAt.Add(m.serviceTime)).Add(node.roundTrip + m.executionTime)
+	deliveredAt, replyAt := m.exchangeMessages(node, connection, start, m.serviceTime)
+	replyAt = replyAt.Add(m.executionTime)
 	if m.hasNetworkQueue || start.Add(node.roundTrip).Before(q.Deadline()) {
 		queue.busyUntil = start.Add(m.serviceTime)
 	}
@@ -425,6 +453,7 @@ func (m *model) finishQuery(q *modelQuery) {
 	}
 	isComplete, isBlank := result.Missing.IsEmpty(), len(result.Hits) == 0
 	incrementIf(&m.complete, isComplete)
+	incrementIf(&m.good, isComplete && m.now.Sub(q.arrival) <= queryTimeout+ms)
 	incrementIf(&m.completeFeeds, isComplete && q.HasViewer)
 	incrementIf(&m.blank, isBlank)
 	incrementIf(&m.blankFeeds, isBlank && q.HasViewer)

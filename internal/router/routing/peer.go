@@ -61,10 +61,12 @@ type Peer struct {
 	newestAnswered     time.Time     // The latest send time among the answered calls and probes.
 	newestDelay        time.Duration // How long that call or probe waited in queues.
 	newestReadAnswered time.Time     // newestAnswered, without the probes, which pass the node's queue.
-	lastLongWaitAt     time.Time     // When a reply last reported a wait of over scatterTarget.
+	lastReadReplyAt    time.Time
+	lastLongWaitAt     time.Time // When a reply last reported a wait of over scatterTarget.
 	lastSend           time.Time
 	isUnreachable      bool
 	breaker            breaker
+	history            delayHistory
 	laneSet
 
 	lastProbe   time.Time
@@ -117,7 +119,7 @@ func (p *Peer) recordReply(sentAt, now time.Time, executionTime time.Duration) (
 }
 
 func (p *Peer) recordWait(call *Call, wait time.Duration, now time.Time) {
-	p.newestReadAnswered = selectLater(p.newestReadAnswered, call.SentAt)
+	p.newestReadAnswered, p.lastReadReplyAt = selectLater(p.newestReadAnswered, call.SentAt), now
 	if wait > scatterTarget {
 		p.lastLongWaitAt = now
 	}
@@ -138,6 +140,10 @@ func (p *Peer) hasRepliedSince(sentAt time.Time) bool {
 // isSilent reports whether several calls have been unanswered for longer than timeout.
 func (p *Peer) isSilent(now time.Time, timeout time.Duration) bool {
 	return p.unansweredCount >= silenceCount && now.Sub(p.silentSince) > p.region.roundTrip+timeout
+}
+
+func (p *Peer) mayBePassedOver(now time.Time) bool {
+	return p.isSilent(now, minSilence) || p.newestDelay > 2*minSilence || p.getPreferredShare(now) < 1
 }
 
 // needsLaneProbe reports whether reads pass over the peer although only the lanes that they tried may have stalled.
@@ -164,9 +170,6 @@ func (p *Peer) getProbeInterval(peerCount int, slowdown time.Duration, now time.
 func (p *Peer) evaluateHealth(now time.Time, random *rand.Rand) {
 	if p.unansweredCount >= silenceCount && now.Sub(p.firstUnanswered) > p.region.roundTrip+unreachableTimeout {
 		p.markUnreachable(now, random)
-	} else if !p.isUnreachable && p.breaker.recordTick() {
-		p.breaker.open(now, random)
-		p.breaker.beginRecovery(now)
 	} else if p.serving != p.assigned && p.breaker.getState(now) != BreakerClosed {
 		p.breaker.postponeSlowStart(now) // It is busy loading its other shards.
 	}

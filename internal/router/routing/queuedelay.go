@@ -18,10 +18,10 @@ const (
 
 // delayEstimator summarizes the delays of the calls of the last tick. Its fields are guarded by Tracker.mutex.
 type delayEstimator struct {
-	sampleCounts  [delayBucketCount]float64
-	totalCount    float64
-	estimate      time.Duration
-	upperQuartile time.Duration
+	sampleCounts          [delayBucketCount]float64
+	totalCount            float64
+	estimate              time.Duration
+	median, upperQuartile time.Duration
 }
 
 func (d *delayEstimator) recordCall(delay time.Duration) {
@@ -42,8 +42,8 @@ func (d *delayEstimator) endTick() {
 		*d = delayEstimator{}
 		return
 	}
-	d.estimate = min(d.findQuantile(tailQuantile), maxTailFactor*d.findQuantile(0.5))
-	d.upperQuartile = d.findQuantile(0.75)
+	d.median, d.upperQuartile = d.findQuantile(0.5), d.findQuantile(0.75)
+	d.estimate = min(d.findQuantile(tailQuantile), maxTailFactor*d.median)
 	carriedShare := min(0.5, maxCarriedSamples/d.totalCount)
 	for index := range d.sampleCounts {
 		d.sampleCounts[index] *= carriedShare

@@ -12,10 +12,11 @@ import (
 type tier uint8
 
 const (
-	tierPreferred  tier = iota // As tierCurrent, and its breaker admits the read.
+	tierPreferred  tier = iota // As tierCurrent, and its breaker and recent delays admit the read.
 	tierCurrent                // Responsive and current, and near enough to leave slack.
 	tierServing                // Responsive, and possibly stale.
-	tierReachable              // Silent for a short time, or last seen catching up.
+	tierPaused                 // In the home region, current, and silent for a short time.
+	tierReachable              // Silent or slow, or last seen catching up.
 	tierLastResort             // Unreachable, but in the home region, where trying it costs little time.
 )
 
@@ -31,24 +32,28 @@ type scheduler struct {
 
 // dispatch says how shards are assigned to calls.
 type dispatch struct {
-	purpose      Purpose
-	hedgeDepth   int
-	lastTier     tier
-	isEssential  bool  // The hedge may overdraw the budget.
-	hasStalled   bool  // The hedged call is not merely queued.
-	overdue      *Call // The call that is hedged, if any.
-	isRemoteOnly bool
-	mayRepeat    bool // A peer may be asked for shards that it has been asked for already.
+	purpose         Purpose
+	hedgeDepth      int
+	lastTier        tier
+	defersHomeCalls bool // The calls within the home region are left to a later dispatch.
+	priority        hedgePriority
+	overdue         *Call // The call that is hedged, if any.
+	regions         regionFilter
+	mayRepeat       bool // A peer may be asked for shards that it has been asked for already.
 }
 
-// schedule adds the calls that the outstanding shards need, and reports whether any may still arrive.
-func (g *Gather) schedule(outstanding shard.Set, isLookup bool, now, deadline time.Time) (wakeAt time.Time, isWaiting bool) {
-	if outstanding.IsEmpty() || !now.Before(deadline) {
-		return now, false
-	}
-	g.tracker.mutex.Lock()
-	defer g.tracker.mutex.Unlock()
-	if len(g.attempts) == 0 {
+// regionFilter restricts the regions of a dispatch.
+type regionFilter uint8
+
+const (
+	anyRegion regionFilter = iota
+	homeOnly
+	remoteOnly
+)
+
+// newScheduler requires Tracker.mutex.
+func (g *Gather) newScheduler(isLookup bool, now, deadline time.Time) scheduler {
+	if len(g.attempts) == 0 && g.random == 0 {
 		g.random = g.tracker.random.Float64()
 		g.copyRandom = g.tracker.copyDraw.shareDraw(g.random, now)
 	}
@@ -59,6 +64,32 @@ func (g *Gather) schedule(outstanding shard.Set, isLookup bool, now, deadline ti
 	if isLookup && !g.ViewerRequired {
 		s.timeLeft = min(s.timeLeft, g.getLookupCutoff().Sub(now))
 	}
+	return s
+}
+
+// sendRemoteCalls makes those calls of a read that waits for its batch that leave the region. They have no time to spare, and no batch to share.
+func (g *Gather) sendRemoteCalls(now time.Time) {
+	if !g.tracker.mayLeaveRegion.Load() {
+		return
+	}
+	shards := g.getOutstandingShards()
+	if g.isLookupPending {
+		shards = g.getLookupShards()
+	}
+	g.tracker.mutex.Lock()
+	defer g.tracker.mutex.Unlock()
+	s := g.newScheduler(g.isLookupPending, now, g.Deadline())
+	s.assignShards(shards, dispatch{purpose: PurposePrimary, lastTier: tierCurrent, defersHomeCalls: true})
+}
+
+// schedule adds the calls that the outstanding shards need, and reports whether any may still arrive.
+func (g *Gather) schedule(outstanding shard.Set, isLookup bool, now, deadline time.Time) (wakeAt time.Time, isWaiting bool) {
+	if outstanding.IsEmpty() || !now.Before(deadline) {
+		return now, false
+	}
+	g.tracker.mutex.Lock()
+	defer g.tracker.mutex.Unlock()
+	s := g.newScheduler(isLookup, now, deadline)
 	// The newest attempt that still has a claim on a shard decides what happens to it.
 	var failed shard.Set
 	for index := s.priorCount - 1; index >= 0; index-- {
@@ -111,6 +142,8 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 	case attempt.isPending:
 		if s.waitUntil(expectedAt.Add(hedgeDelay)) {
 			s.hedgeRemoteAttemptEarly(attempt, shards)
+			// A later call may overtake it before then.
+			s.waitUntil(selectLater(expectedAt.Add(s.Timeout/4), s.now.Add(minLaneTimeout)))
 		} else {
 			s.hedgeAttempt(attempt, shards)
 			s.waitUntil(s.now.Add(max(hedgeDelay, s.now.Sub(expectedAt)/2)))
@@ -119,35 +152,12 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 		return true
 	case attempt.reasons&(ReasonOverloaded|ReasonTimeout) != 0:
 		// A retry after overload draws on the hedge budget. An older attempt may still answer.
-		s.assignShards(shards, dispatch{purpose: PurposeHedge, hedgeDepth: maxHedgeDepth, lastTier: tierServing})
+		s.assignShards(shards, dispatch{purpose: PurposeHedge, hedgeDepth: maxHedgeDepth, lastTier: tierServing, priority: priorityOverdue})
 		s.isWaiting = s.isWaiting || s.hasPendingAttempt(shards)
 		return true
 	default:
 		s.waitUntil(attempt.retryAt)
 		return false
-	}
-}
-
-// chooseHedgeDelay returns how long beyond its round trip a call may take before it is hedged. A depleted budget lengthens
-// that, unless the answer is blank, or the peer has stopped in an uncongested region: other regions would be out of reach by then.
-func (s *scheduler) chooseHedgeDelay(attempt *attempt) time.Duration {
-	delay, extension := s.tracker.hedging.getDelay(s.Timeout - attempt.SentAt.Sub(s.Start))
-	switch {
-	case extension == 0, !attempt.isPending, s.merged == s.unproven:
-		return delay
-	case s.tracker.queueDelay.isCongested():
-	case s.hasStopped(attempt.Peer):
-		return delay
-	case !s.waitUntil(attempt.getReplyDue().Add(delay)):
-		s.waitForStop(attempt.Peer)
-	}
-	return delay + extension
-}
-
-// waitForStop wakes the read when a silent peer would count as stopped, since the budget may then allow a hedge that it has refused.
-func (s *scheduler) waitForStop(peer *Peer) {
-	if peer.unansweredCount >= silenceCount {
-		s.waitUntil(peer.silentSince.Add(peer.region.roundTrip + s.getSilenceTimeout() + time.Microsecond))
 	}
 }
 
@@ -160,49 +170,19 @@ func (s *scheduler) waitUntil(wakeAt time.Time) bool {
 	return true
 }
 
-// hedgeAttempt asks again for the shards of an overdue attempt. If its peer has answered a later call, only this call or
-// its lane has stalled, and that peer is the nearest replica to ask. Otherwise it is asked only if no other replica fits.
-func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
-	if overdue.hedgeDepth == maxHedgeDepth || (s.isExpensive && !s.isUnresponsive(overdue.Peer)) {
-		return
-	}
-	hedge := dispatch{purpose: PurposeHedge, hedgeDepth: overdue.hedgeDepth + 1, lastTier: tierServing, overdue: &overdue.Call}
-	isOvertaken, isUnresponsive := overdue.isOvertaken(), s.isUnresponsive(overdue.Peer)
-	hedge.hasStalled = isOvertaken || isUnresponsive
-	// Without this hedge the answer may be blank or lose its only call, or the whole node has stopped.
-	isOnlySource := s.isListsOnly || (!s.isLookup && s.merged == s.unproven)
-	hedge.isEssential = (isOvertaken && isOnlySource) || isUnresponsive
-	s.hasStalledCall = s.hasStalledCall || isUnresponsive || (isOvertaken && !s.tracker.queueDelay.isCongested())
-	if !isOvertaken || overdue.Peer.breaker.getState(s.now) != BreakerClosed {
-		shards = s.assignShards(shards, hedge)
-	}
-	hedge.mayRepeat = true
-	s.assignShards(shards, hedge)
-}
-
-// hedgeRemoteAttemptEarly hedges a remote call that is not overdue yet, at the last time at which a third region can still answer.
-func (s *scheduler) hedgeRemoteAttemptEarly(attempt *attempt, shards shard.Set) {
-	if attempt.RoundTrip == 0 || attempt.Peer.IsRelay {
-		return
-	}
-	farthest := s.tracker.regions[len(s.tracker.regions)-1]
-	hedgeAt := s.now.Add(s.timeLeft - farthest.roundTrip - s.Timeout/8)
-	// The hedge must not be in the same round as its call.
-	if !s.waitUntil(selectLater(hedgeAt, attempt.SentAt.Add(time.Microsecond))) {
-		s.assignShards(shards, dispatch{purpose: PurposeHedge, hedgeDepth: maxHedgeDepth, lastTier: tierServing, isRemoteOnly: true})
-	}
-}
-
 // assignShards adds calls for shards, and returns those for which no replica qualifies.
 func (s *scheduler) assignShards(shards shard.Set, how dispatch) shard.Set {
 	if shards.IsEmpty() {
 		return shards
 	}
 	firstIndex := len(s.attempts)
-	regions := s.orderRegions(make([]*region, 0, 8), how.isRemoteOnly)
+	regions := s.orderRegions(make([]*region, 0, 8), how.regions)
 search:
 	for tier := range how.lastTier + 1 {
-		if tier == tierReachable { // The remaining shards will probably be missing.
+		switch {
+		case how.regions == homeOnly && tier == tierServing: // A current replica has been asked already.
+			continue
+		case how.regions != homeOnly && tier == tierPaused: // The remaining shards will probably be missing.
 			s.tracker.raisedLimitUntil = s.now.Add(raisedLimitTime)
 		}
 		for _, region := range regions {
@@ -237,12 +217,12 @@ func (s *scheduler) listCandidates(region *region) []*Peer {
 // orderRegions appends the regions that can answer in time, by distance. While load is rerouted, the
 // first remote region is drawn in proportion to its slack, which spreads that load. Otherwise it is
 // the nearest, which usually confirmed the home region's writes and so holds them already.
-func (s *scheduler) orderRegions(regions []*region, isRemoteOnly bool) []*region {
+func (s *scheduler) orderRegions(regions []*region, filter regionFilter) []*region {
 	firstRemote, totalSlack := 0, time.Duration(0)
 	for _, region := range s.tracker.regions {
-		if region.isHome && !isRemoteOnly {
+		if region.isHome && filter != remoteOnly {
 			regions, firstRemote = append(regions, region), 1
-		} else if !region.isHome && !s.IsRelayed && region.roundTrip+time.Millisecond/2 < s.timeLeft {
+		} else if !region.isHome && filter != homeOnly && s.canReach(region) {
 			regions, totalSlack = append(regions, region), totalSlack+s.getSlack(region)
 		}
 	}
@@ -255,6 +235,12 @@ func (s *scheduler) orderRegions(regions []*region, isRemoteOnly bool) []*region
 		}
 	}
 	return regions
+}
+
+// canReach reports whether a usual call to a remote region would end in time.
+func (s *scheduler) canReach(region *region) bool {
+	callTime := min(max(s.tracker.queueDelay.median, time.Millisecond/2), minLaneTimeout)
+	return !s.IsRelayed && region.roundTrip+callTime < s.timeLeft
 }
 
 func (s *scheduler) getSlack(region *region) time.Duration {
@@ -272,13 +258,15 @@ func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
 		return nil
 	case tier == tierReachable:
 		return &peer.assigned
-	case s.isUnresponsive(peer):
+	case tier == tierPaused && s.isBrieflySilent(peer):
+		return &peer.current
+	case tier == tierPaused, s.isUnresponsive(peer):
 		return nil
 	case tier == tierServing && s.ExcludeStale:
 		return &peer.current
 	case tier == tierServing:
 		return &peer.serving
-	case s.getSlack(peer.region) == 0, tier == tierPreferred && s.random >= peer.breaker.getAdmittedShare(s.now):
+	case s.getSlack(peer.region) == 0, tier == tierPreferred && !s.isPreferred(peer):
 		return nil
 	case !s.ExcludeStale && s.now.Before(peer.mergingUntil):
 		return &peer.serving
@@ -287,16 +275,36 @@ func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
 	}
 }
 
+// isPreferred reports whether the read is among those that peer's breaker and recent delays leave to it.
+// Those delays do not move a lookup, because another region may lack the viewer's latest write.
+func (s *scheduler) isPreferred(peer *Peer) bool {
+	if s.isLookup && peer.region.isHome {
+		return s.random < peer.breaker.getAdmittedShare(s.now)
+	}
+	return s.random < peer.getPreferredShare(s.now)
+}
+
 // isUnresponsive reports whether peer is silent, or far behind the other nodes.
 // It allows for the queue delay, since the load of a congested region would otherwise move to the other regions.
 func (s *scheduler) isUnresponsive(peer *Peer) bool {
-	return s.hasStopped(peer) || peer.newestDelay > 2*max(s.Timeout/4, minSilence, s.tracker.queueDelay.estimate)
+	return s.hasStopped(peer) || peer.newestDelay > 2*max(s.Timeout/4, minSilence, s.tracker.queueDelay.estimate)+s.tracker.timerDelay.getPeak()
 }
 
-func (s *scheduler) hasStopped(peer *Peer) bool { return peer.isSilent(s.now, s.getSilenceTimeout()) }
+func (s *scheduler) hasStopped(peer *Peer) bool {
+	return peer.unansweredCount >= silenceCount && peer.isSilent(s.now, s.getSilenceTimeout(peer))
+}
 
-func (s *scheduler) getSilenceTimeout() time.Duration {
-	return max(s.Timeout/4, minSilence, s.tracker.queueDelay.getOverdueDelay())
+func (s *scheduler) isBrieflySilent(peer *Peer) bool {
+	return peer.region.isHome && s.hasStopped(peer) && !peer.isSilent(s.now, minLongSilence)
+}
+
+// getSilenceTimeout is longer for a home node that is often paused, since its pauses have been short, and its calls are hedged in time.
+func (s *scheduler) getSilenceTimeout(peer *Peer) time.Duration {
+	timeout := max(s.Timeout/4, minSilence, s.tracker.queueDelay.getOverdueDelay())
+	if peer.region.isHome && peer.history.hasLongTail {
+		return 3 * timeout
+	}
+	return timeout
 }
 
 // isUnlikelyToReply reports whether peer is unreachable or, if the answer has other shards, has been silent for several deadlines.
@@ -340,7 +348,7 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 	unsent := s.attempts[firstIndex:]
 	s.attempts = s.attempts[:firstIndex]
 	for index := range unsent {
-		if s.isLookup && !unsent[index].Shards.Contains(s.ViewerShard) {
+		if (s.isLookup && !unsent[index].Shards.Contains(s.ViewerShard)) || (how.defersHomeCalls && unsent[index].RoundTrip == 0) {
 			continue
 		}
 		if how.purpose != PurposeHedge {
@@ -391,7 +399,5 @@ func (s *scheduler) allowHedge(how dispatch) bool {
 	if t.policy.NoHedging || t.policy.UnlimitedHedging {
 		return t.policy.UnlimitedHedging
 	}
-	// A call that may be only queued is hedged while the region and the budget have capacity to spare.
-	isUseful := how.hasStalled || !(t.queueDelay.isCongested() || t.hedging.isDepleted())
-	return isUseful && t.hedging.takeToken(how.isEssential)
+	return (how.priority >= priorityStalled || !t.queueDelay.isCongested()) && t.hedging.takeToken(how.priority)
 }

@@ -84,7 +84,9 @@ func TestDiscardedFallbacksStayWithinBudget(t *testing.T) {
 func TestLateTimerDoesNotAbandonRecentCall(t *testing.T) {
 	m := newModel(t, 1, threeNodes, farRoundTrips)
 	m.viewerShardCount, m.nodes["a000"].roundTrip, m.nodes["a001"].roundTrip = 1, 35*ms, 8*ms
-	m.tracker.timerDelay.recordDelay(maxEarlyFinish)
+	for range 100 {
+		m.tracker.timerDelay.recordDelay(maxEarlyFinish)
+	}
 	if result := m.runOneQuery(); result.IsDegraded() {
 		t.Errorf("%d shards are missing after %v, expected none", result.Missing.Len(), m.maxLatency)
 	}

@@ -11,8 +11,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
@@ -55,20 +57,21 @@ type Tracker struct {
 	Admission  Admission
 	WritePacer WritePacer
 
-	timerDelay  timerDelay
-	homeRegion  string
-	relayOffset int        // Spreads the routers' choices of relays.
-	mutex       sync.Mutex // Guards the fields below, and those of every Peer and region.
-	policy      Policy
-	random      *rand.Rand
-	peers       []*Peer   // Sorted by ID.
-	probed      []*Peer   // The peers, then the relays.
-	regions     []*region // Sorted by round trip, the home region first.
-	replicas    [][]*Peer // The full replicas, indexed by shard.
-	hedging     hedging
-	batcher     batcher
-	writeLoad   writeLoad
-	copyDraw    copyDraw
+	timerDelay     timerDelay
+	mayLeaveRegion atomic.Bool // At the last tick, reads passed over some node of the home region.
+	homeRegion     string
+	relayOffset    int        // Spreads the routers' choices of relays.
+	mutex          sync.Mutex // Guards the fields below, and those of every Peer and region.
+	policy         Policy
+	random         *rand.Rand
+	peers          []*Peer   // Sorted by ID.
+	probed         []*Peer   // The peers, then the relays.
+	regions        []*region // Sorted by round trip, the home region first.
+	replicas       [][]*Peer // The full replicas, indexed by shard.
+	hedging        hedging
+	batcher        batcher
+	writeLoad      writeLoad
+	copyDraw       copyDraw
 	// queueDelay is what the home region's calls take beyond their execution, and so says when one is overdue.
 	// nodeWait is the part of it that they wait for a node, and so measures the load.
 	queueDelay, nodeWait delayEstimator
@@ -177,13 +180,11 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []Probe) {
 	}
 	t.updateSlowdown(now)
 	t.adjustLimits(elapsed)
+	t.updateDivertedShares()
 	t.isRerouting, t.relayCount = false, 0
 	for _, peer := range t.probed {
 		if wasPaused {
 			peer.unansweredCount = 0
-		}
-		if wasPaused || t.queueDelay.isCongested() {
-			peer.breaker.slowShare = 0
 		}
 		if peer.isFullyCurrent {
 			peer.mergingUntil = time.Time{}
@@ -192,6 +193,7 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []Probe) {
 		peer.evaluateHealth(now, t.random)
 		t.isRerouting = t.isRerouting || (peer.region.isHome && (peer.isUnreachable || !peer.isFullyCurrent))
 	}
+	t.mayLeaveRegion.Store(t.isRerouting || slices.ContainsFunc(t.peers, func(peer *Peer) bool { return peer.region.isHome && peer.mayBePassedOver(now) }))
 	if t.isRerouting {
 		t.markMergingPeers(now)
 	}
@@ -290,7 +292,11 @@ func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now tim
 	if call.SentAt.Before(t.resumedAt) {
 		return
 	}
-	call.Peer.breaker.recordCall(reply.Refusal == storageapi.RefusalOverloaded || delay > slowCallDelay)
+	if reply.Refusal == storageapi.RefusalOverloaded {
+		call.Peer.history.recordCall(api.DefaultDeadline, t.queueDelay.median)
+	} else {
+		call.Peer.history.recordCall(delay, t.queueDelay.median)
+	}
 	if isHome {
 		call.Peer.meanDelay += (delay - call.Peer.meanDelay) / 16
 		t.queueDelay.recordCall(delay)
@@ -304,14 +310,17 @@ func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now tim
 func (t *Tracker) ObserveTimeout(call *Call, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if call.SentAt.Before(t.resumedAt) {
+	if call.SentAt.Before(t.resumedAt) || !call.Peer.hasRepliedSince(call.SentAt) || call.Peer.isSilent(now, minLongSilence) {
 		return
 	}
 	delay := now.Sub(call.SentAt) - call.RoundTrip
-	call.Peer.breaker.recordCall(delay > slowCallDelay)
-	if call.RoundTrip == 0 && call.Peer.hasRepliedSince(call.SentAt) && !call.Peer.isSilent(now, minLongSilence) {
+	isLost := call.Peer.isLostInTransit(call, now)
+	if !isLost {
+		call.Peer.history.recordCall(delay, t.queueDelay.median)
+	}
+	if call.RoundTrip == 0 {
 		t.queueDelay.recordCall(delay)
-		if !call.Peer.isLostInTransit(call, now) {
+		if !isLost {
 			t.nodeWait.recordCall(delay)
 		}
 	}
@@ -332,13 +341,13 @@ func (t *Tracker) IsUnreachable(id shardmap.NodeID) bool {
 	return peer != nil && peer.isUnreachable
 }
 
-// GetBreakerStates returns the state of each storage node's breaker.
+// GetBreakerStates returns the state of each storage node's breaker. A node that loses reads to a faster replica counts as open or recovering.
 func (t *Tracker) GetBreakerStates(now time.Time) map[shardmap.NodeID]BreakerState {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	states := make(map[shardmap.NodeID]BreakerState, len(t.peers))
 	for _, peer := range t.peers {
-		states[peer.ID] = peer.breaker.getState(now)
+		states[peer.ID] = describeShare(peer.getPreferredShare(now))
 	}
 	return states
 }
