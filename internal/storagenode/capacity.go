@@ -162,6 +162,16 @@ func (c *capacity) listBlockedNodes() (nodes []shardmap.NodeID) {
 
 func (c *capacity) getMemory() *resource { return &(*c.resources.Load())[0] }
 
+// getDiskHeadroom returns the bytes that the disk can take before the node refuses a write or lacks the space for a snapshot.
+func (c *capacity) getDiskHeadroom() int64 {
+	resources := c.resources.Load()
+	if resources == nil { // The log is still being replayed.
+		return math.MaxInt64 / 2
+	}
+	disk := &(*resources)[1]
+	return min(disk.getHeadroom(), disk.Usable-disk.Used-disk.mergeBytes-c.snapshotSpaceBytes.Load())
+}
+
 // reserveMemory reserves sizeBytes if they fit below the data limit together with temporaryBytes. Those are
 // not reserved, because index builds take turns.
 func (c *capacity) reserveMemory(sizeBytes, temporaryBytes int64) bool {

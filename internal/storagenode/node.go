@@ -190,6 +190,7 @@ func (n *Node) openStorage(state *meta.State) (err error) {
 			storeOptions := options.StoreOptions
 			storeOptions.Directory, storeOptions.FS, storeOptions.Now = directory, options.FS, n.Now
 			storeOptions.GetSafeTime = func() (time.Time, bool) { return n.ReadClock().GetSafeTime() }
+			storeOptions.GetDiskHeadroom = n.capacity.getDiskHeadroom
 			storeOptions.ShardCount, storeOptions.Catalog = len(state.Map.Shards), state.Catalog
 			storeOptions.Logger, storeOptions.Registry = options.Logger, options.Registry
 			n.store, err = store.Open(storeOptions)

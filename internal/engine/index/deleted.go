@@ -31,11 +31,17 @@ func (x *Index) EnsureDeletedIndex() *Index {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.deleted.Load() == nil {
-		deleted := &Index{store: entity.NewStoreWithBlobsOf(x.store, x.collection.Fields)}
-		deleted.profiles.Store(new([]*indexedProfile))
-		x.deleted.Store(deleted)
+		x.createDeletedIndex(nil)
 	}
 	return x.deleted.Load()
+}
+
+// createDeletedIndex requires that the caller holds the mutex. fieldCounts is the argument of entity.NewStore.
+func (x *Index) createDeletedIndex(fieldCounts []int) *Index {
+	deleted := &Index{store: entity.NewStoreWithBlobsOf(x.store, x.collection.Fields, fieldCounts...)}
+	deleted.profiles.Store(new([]*indexedProfile))
+	x.deleted.Store(deleted)
+	return deleted
 }
 
 // listEntityStores returns the store of the index, and that of its deleted entities.

@@ -63,11 +63,23 @@ type Index struct {
 	collection  *schema.Collection
 	isLoading   bool
 	maintenance *time.Timer
-	closing     sync.WaitGroup // Rankings that are being closed.
+	closing     sync.WaitGroup // Rankings that are being closed, and calls of Save.
 }
 
 // New returns an empty index.
 func New(collection *schema.Collection, options Options) (*Index, error) {
+	index, err := newUnranked(collection, options, nil)
+	if err != nil {
+		return nil, err
+	}
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	index.addProfiles(false)
+	return index, nil
+}
+
+// newUnranked returns an empty index without rankings. fieldCounts is the argument of entity.NewStore.
+func newUnranked(collection *schema.Collection, options Options, fieldCounts []int) (*Index, error) {
 	if options.ShardCount < 1 || options.ShardCount > shard.MaxCount {
 		return nil, fmt.Errorf("create index: ShardCount is %d; expected 1 to %d", options.ShardCount, shard.MaxCount)
 	}
@@ -79,12 +91,11 @@ func New(collection *schema.Collection, options Options) (*Index, error) {
 			return nil, fmt.Errorf("create index: %w", err)
 		}
 	}
-	index := &Index{store: entity.NewStore(collection.Fields, shard.Hasher{Secret: options.Secret, ShardCount: options.ShardCount}, options.ScratchDirectory), collection: collection}
+	index := &Index{store: entity.NewStore(collection.Fields, shard.Hasher{Secret: options.Secret, ShardCount: options.ShardCount}, options.ScratchDirectory, fieldCounts...), collection: collection}
 	index.rankings = ranking.NewGroup(cmp.Or(options.MaxSegmentEntities, segment.MaxLength))
 	index.profiles.Store(new([]*indexedProfile))
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
-	index.addProfiles(false)
 	index.maintenance = time.AfterFunc(maintenanceInterval, index.maintain)
 	return index, nil
 }

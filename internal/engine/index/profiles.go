@@ -194,20 +194,25 @@ func (x *Index) addProfiles(inBackground bool) {
 		if x.findProfile(&definition) != nil {
 			continue
 		}
-		added := &indexedProfile{Ranking: ranking.New(x.store, definition, x.rankings)}
-		added.BeforePublish = func(view *ranking.View) {
-			added.heads.PrepareHeads(func(definition *head.Definition, length int) *head.Head {
-				return search.BuildHead(head.Source{Store: x.store, Ranking: added.Ranking, View: view}, definition, length)
-			})
-		}
-		x.profiles.Store(new(append(slices.Clone(*x.profiles.Load()), added)))
-		x.store.WaitForWriters() // The build sees every write that did not see the new ranking.
-		if inBackground {
+		if added := x.addProfile(definition); inBackground {
 			added.BuildInBackground()
 		} else {
 			added.Build()
 		}
 	}
+}
+
+// addProfile makes writers use a new ranking, which lacks the existing entities.
+func (x *Index) addProfile(definition schema.RankProfile) *indexedProfile {
+	added := &indexedProfile{Ranking: ranking.New(x.store, definition, x.rankings)}
+	added.BeforePublish = func(view *ranking.View) {
+		added.heads.PrepareHeads(func(definition *head.Definition, length int) *head.Head {
+			return search.BuildHead(head.Source{Store: x.store, Ranking: added.Ranking, View: view}, definition, length)
+		})
+	}
+	x.profiles.Store(new(append(slices.Clone(*x.profiles.Load()), added)))
+	x.store.WaitForWriters() // The build sees every write that did not see the new ranking.
+	return added
 }
 
 func (x *Index) removeProfiles(shouldRemove func(*indexedProfile) bool) {

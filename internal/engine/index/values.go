@@ -40,3 +40,8 @@ func (x *Index) ReadValues(id []byte, values *Values) (exists bool) {
 	}
 	return w.handle.Exists
 }
+
+// AreWellFormed reports whether values, which are from a file, could be a result of ReadValues.
+func (x *Index) AreWellFormed(values []schema.Value) bool {
+	return x.store.Layout().AreWellFormed(values)
+}

@@ -192,7 +192,7 @@ func (s *shardState) measureRegisters(target *entityReference, sizes *[schema.Ma
 		return entity.IsVisible(), true, false
 	}
 	if !target.index.ReadValues(target.id, &s.scratch.values) {
-		lifecycle, exists := s.unindexed[crdt.ComputeSeededHash(target.key)]
+		lifecycle, exists := s.unindexed[s.store.entityHasher.hashKey(target.key)]
 		return false, exists, lifecycle == operation.LifecyclePurge
 	}
 	for id, value := range s.scratch.values.ByField {
@@ -265,7 +265,7 @@ func (s *Store) MeasureSpace() (reusableBytes, diskBytes int64) {
 		reusable, scratch := collectionIndex.MeasureSpace()
 		reusableBytes, diskBytes = reusableBytes+int64(reusable), diskBytes+int64(scratch)
 	}
-	return reusableBytes, diskBytes + int64(s.database.Metrics().DiskSpaceUsage())
+	return reusableBytes, diskBytes + s.savedIndexes.measureDiskBytes() + int64(s.database.Metrics().DiskSpaceUsage())
 }
 
 // EstimateSchemaGrowth returns about the memory that the indexes would add for the next version of a collection.

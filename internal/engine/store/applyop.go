@@ -71,7 +71,7 @@ func (s *shardState) applyChanges(op *operation.Op, kinds uint, target *entityRe
 	exists := isVisible
 	if !isVisible {
 		var lifecycle operation.Lifecycle
-		lifecycle, exists = s.unindexed[crdt.ComputeSeededHash(target.key)]
+		lifecycle, exists = s.unindexed[s.store.entityHasher.hashKey(target.key)]
 		if lifecycle == operation.LifecyclePurge {
 			return nil
 		}
@@ -111,7 +111,7 @@ func (s *shardState) applyIncrements(op *operation.Op, target *entityReference) 
 	deltas := appendDeltas(make([]index.Delta, 0, 4), op)
 	isVisible, isExact := target.index.AddToCounters(target.id, deltas)
 	if !isVisible {
-		lifecycle := s.unindexed[crdt.ComputeSeededHash(target.key)]
+		lifecycle := s.unindexed[s.store.entityHasher.hashKey(target.key)]
 		if lifecycle == operation.LifecyclePurge {
 			return nil
 		}
@@ -225,7 +225,7 @@ func (s *shardState) rewriteEntity(op *operation.Op, target *entityReference, st
 
 // recordVisibility follows a change of entity, and removes it from the other indexes than the one in which the caller has put it.
 func (s *shardState) recordVisibility(target *entityReference, entity *crdt.Entity) {
-	hash, selected := crdt.ComputeSeededHash(target.key), s.selectIndex(target.collection, entity)
+	hash, selected := s.store.entityHasher.hashKey(target.key), s.selectIndex(target.collection, entity)
 	previousLifecycle, wasUnindexed := s.unindexed[hash]
 	if selected != target.index {
 		s.hideEntity(target, getEntityLifecycle(entity), !wasUnindexed)

@@ -4,7 +4,6 @@ import (
 	"flag"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"runtime/pprof"
 	"slices"
 	"testing"
@@ -17,14 +16,13 @@ import (
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
-	"golang.org/x/sync/errgroup"
 )
 
 var (
 	itemCountFlag     = flag.Int("store.items", 10_000_000, "items of the standard workload")
 	packLengthFlag    = flag.Int("store.pack-length", 80_000, "entries of each pack of the backlog, or 0 to apply them one by one")
-	heldShardsFlag    = flag.Int("store.shards", 85, "shards that the node holds: of 256, except in BenchmarkRestart, where it holds all")
-	trafficFlag       = flag.Duration("store.traffic", 2*time.Minute, "duration of the traffic at 300,000 ops/s in BenchmarkNode")
+	heldShardsFlag    = flag.Int("store.shards", 85, "shards that the node holds: of 256, except in the benchmarks of restarts, where it holds all")
+	trafficFlag       = flag.Duration("store.traffic", 2*time.Minute, "duration of the traffic at 300,000 ops/s in BenchmarkNode and BenchmarkPrepareRestart")
 	opFormatFlag      = flag.Int("store.op-format", schema.LatestOpFormat, "op format of the catalog; with 1 the store has no hashed sets")
 	halfLifeFlag      = flag.String("store.half-life", "", "half_life of the counter of views")
 	profilePrefixFlag = flag.String("store.profiles", "", "path prefix of a CPU profile for each phase")
@@ -179,48 +177,4 @@ func BenchmarkColdApply(b *testing.B) {
 	assertion.RequireNoError(b, err)
 	slices.Sort(durations[warmUpBatchCount:])
 	b.ReportMetric(float64(durations[warmUpBatchCount+measuredBatchCount/2]), "median-ns/entry")
-}
-
-// BenchmarkRestart measures the time to reopen a node that holds every item, and its memory.
-// Run it with -benchtime 1x.
-func BenchmarkRestart(b *testing.B) {
-	options := Options{Directory: b.TempDir(), ShardCount: *heldShardsFlag, Catalog: newWorkloadLog(b, 1, 0, 1).catalog}
-	s, err := Open(options)
-	assertion.RequireNoError(b, err)
-	var group errgroup.Group
-	start, workerCount := time.Now(), runtime.GOMAXPROCS(0)
-	for worker := range workerCount {
-		log := newWorkloadLog(b, options.ShardCount, worker, options.ShardCount)
-		group.Go(func() (err error) {
-			for item := worker; item < log.ItemCount && err == nil; {
-				for end := min(item+1000*workerCount, log.ItemCount); item < end; item += workerCount {
-					log.queueOp(&workload.Op{Kind: workload.OpUpload, Entity: uint32(item)})
-				}
-				_, err = log.applyQueued(s.Apply)
-			}
-			return err
-		})
-	}
-	assertion.RequireNoError(b, group.Wait())
-	waitForCompactions(b, s)
-	b.ReportMetric(time.Since(start).Seconds(), "import-s")
-	assertion.RequireNoError(b, s.Close())
-	s = nil
-	debug.FreeOSMemory()
-
-	measurePhase(b, "restart-item", func() int {
-		start = time.Now()
-		s, err = Open(options)
-		assertion.RequireNoError(b, err)
-		b.ReportMetric(time.Since(start).Seconds(), "restart-s")
-		return *itemCountFlag
-	})
-	if s.CountEntities() != *itemCountFlag {
-		b.Errorf("%d items after the restart, expected %d", s.CountEntities(), *itemCountFlag)
-	}
-	b.ReportMetric(float64(resourceusage.ReadResidentBytes())/float64(*itemCountFlag), "resident-B/item")
-	debug.FreeOSMemory()
-	b.ReportMetric(float64(resourceusage.ReadResidentBytes())/float64(*itemCountFlag), "resident-after-gc-B/item")
-	b.ReportMetric(float64(s.database.Metrics().DiskSpaceUsage())/float64(*itemCountFlag), "disk-B/item")
-	assertion.RequireNoError(b, s.Close())
 }

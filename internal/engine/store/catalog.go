@@ -135,10 +135,7 @@ func (s *Store) publishCatalog(current *collections, catalog *schema.Catalog) er
 			}
 			continue
 		}
-		created, err := index.New(definition, index.Options{
-			ShardCount: s.options.ShardCount, Secret: catalog.Secret, ScratchDirectory: s.selectScratchDirectory(),
-			MaxSegmentEntities: index.ComputeMaxSegmentEntities(s.options.MemoryLimitBytes),
-		})
+		created, err := index.New(definition, s.buildIndexOptions(catalog))
 		if err != nil {
 			return fmt.Errorf("create the index of collection %q: %w", definition.Name, err)
 		}
@@ -152,6 +149,13 @@ func (s *Store) publishCatalog(current *collections, catalog *schema.Catalog) er
 		}
 	}
 	return nil
+}
+
+func (s *Store) buildIndexOptions(catalog *schema.Catalog) index.Options {
+	return index.Options{
+		ShardCount: s.options.ShardCount, Secret: catalog.Secret, ScratchDirectory: s.selectScratchDirectory(),
+		MaxSegmentEntities: index.ComputeMaxSegmentEntities(s.options.MemoryLimitBytes),
+	}
 }
 
 // FindIndex returns the index of a collection, or nil if the store does not know it. The caller must not write to it.

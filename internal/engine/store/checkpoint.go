@@ -28,6 +28,7 @@ type frozenChanges struct {
 	shard      shard.ID
 	metadata   metadata
 	identities []identity.Run
+	summary    entitySummary
 	isMarked   bool // The last attempt to save it wrote the shard's marker. Guarded by checkpointMutex.
 }
 
@@ -127,6 +128,7 @@ func (s *Store) saveChanges(shards []*shardState) error {
 	if len(frozen) == 0 {
 		return nil
 	}
+	s.savedIndexes.writeDelta(frozen) // First, because it can give no values of an entity that has changed again.
 	err := s.writeCheckpoint(frozen)
 	for _, saved := range frozen {
 		s.shards[saved.shard].finishCheckpoint(err == nil)
@@ -150,6 +152,7 @@ func (s *shardState) freezeChanges(snapshot *pebble.Snapshot) bool {
 		s.frozen = &frozenChanges{changes: s.active, shard: s.id}
 		s.frozen.identities, s.identityEnd = s.identities.Freeze()
 		s.frozen.metadata, s.latestFrozenWrite = s.metadata, max(s.latestFrozenWrite, s.active.latestWrite)
+		s.frozen.summary = s.summarizeEntities()
 		s.active, s.applied, s.isDirty = &changes{}, slices.Clone(s.applied), false
 		*s.scratch = applyScratch{} // Releases the memory that an unusually large op has needed.
 	}

@@ -37,7 +37,7 @@ func (s *Store) ReadCounters(collectionID schema.CollectionID, id []byte, lookup
 			lookups[index].IsFound, err = state.identities.Contains(lookups[index].Identity)
 		}
 	}
-	if _, isUnindexed := state.unindexed[crdt.ComputeSeededHash(key)]; err == nil && (isUnindexed || target.index.Contains(id)) {
+	if _, isUnindexed := state.unindexed[state.store.entityHasher.hashKey(key)]; err == nil && (isUnindexed || target.index.Contains(id)) {
 		entity, err = state.readOutline(key)
 	}
 	if err != nil {
@@ -69,7 +69,7 @@ func (s *Store) VisitCounters(collectionID schema.CollectionID, id []byte, visit
 	key := crdt.AppendKey(make([]byte, 0, 64), collectionID, id)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	if _, isUnindexed := state.unindexed[crdt.ComputeSeededHash(key)]; !isUnindexed && !target.index.Contains(id) {
+	if _, isUnindexed := state.unindexed[state.store.entityHasher.hashKey(key)]; !isUnindexed && !target.index.Contains(id) {
 		return nil
 	}
 	entity, err := state.readOutline(key)

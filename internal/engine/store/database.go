@@ -80,7 +80,8 @@ func (s *Store) openDatabase() (err error) {
 	if err := durable.CreateDirectory(disk, directory); err != nil {
 		return err
 	}
-	s.databaseConfig = s.newDatabaseConfig()
+	s.databaseConfig, s.compactions = s.newDatabaseConfig(), newCompactionScheduler()
+	s.databaseConfig.Experimental.CompactionScheduler = s.compactions
 	s.databaseConfig.Lock, err = pebble.LockDirectory(directory, disk)
 	if err != nil {
 		return fmt.Errorf("lock the directory: %w", err)

@@ -43,6 +43,7 @@ func (s *Store) finishPendingDrop() error {
 		return nil
 	}
 	known := s.collections.Load()
+	s.savedIndexes.discardOrWarn()
 	for _, retired := range s.retireIndexes(known) {
 		if err := retired.Close(); err != nil {
 			return err
@@ -52,10 +53,10 @@ func (s *Store) finishPendingDrop() error {
 		return err
 	}
 	for _, state := range s.shards {
-		dropped, err := state.dropStoredRecords(known.deletions, state.saved, func(entity crdt.SeededHash) {
+		dropped, err := state.dropStoredRecords(known.deletions, state.saved, func(key []byte) {
 			state.mutex.Lock()
 			defer state.mutex.Unlock()
-			state.forgetEntity(entity)
+			state.forgetEntity(key)
 		})
 		if err != nil {
 			return fmt.Errorf("drop the deleted collections of shard %d: %w", state.id, err)
@@ -85,8 +86,9 @@ func (s *Store) retireIndexes(known *collections) (retired []*index.Index) {
 }
 
 // forgetEntity removes what the memory holds of an entity outside the indexes and the write buffer.
-func (s *shardState) forgetEntity(entity crdt.SeededHash) {
-	delete(s.unindexed, entity)
+func (s *shardState) forgetEntity(key []byte) {
+	entity := crdt.ComputeSeededHash(key)
+	delete(s.unindexed, s.store.entityHasher.hashKey(key))
 	s.store.lists.Remove(entity)
 	if s.store.setSizes.hasLargeSets() {
 		s.store.setSizes.recordSize(entity, setSize{})
@@ -120,7 +122,7 @@ func (s *shardState) adoptDrop(known *collections, dropped droppedRecords) {
 
 // dropStoredRecords deletes from Pebble the collections that catalog has deleted since saved, which is the shard's
 // stored metadata, and updates that atomically. It passes each entity to visit.
-func (s *shardState) dropStoredRecords(catalog *schema.Catalog, saved metadata, visit func(crdt.SeededHash)) (droppedRecords, error) {
+func (s *shardState) dropStoredRecords(catalog *schema.Catalog, saved metadata, visit func(key []byte)) (droppedRecords, error) {
 	dropped := droppedRecords{clearedVersion: catalog.FindLastDeletion()}
 	var droppedIDs []schema.CollectionID
 	var entity crdt.Entity
@@ -133,7 +135,7 @@ func (s *shardState) dropStoredRecords(catalog *schema.Catalog, saved metadata, 
 			err := entity.Decode(value)
 			dropped.entityCount++
 			dropped.entityDigest = dropped.entityDigest.Add(crdt.HashKey(key[keyPrefixSize:]).DigestEntity(&entity))
-			visit(crdt.ComputeSeededHash(key[keyPrefixSize:]))
+			visit(key[keyPrefixSize:])
 			return s.store.recordFailure(err)
 		})
 		if err != nil {

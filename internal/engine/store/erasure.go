@@ -119,6 +119,9 @@ func (s *Store) eraseShards(passes []sweep) error {
 	if err := s.replaceManifest(); err != nil {
 		return err
 	}
+	if err := s.savedIndexes.erasePurges(passes); err != nil {
+		return err
+	}
 	for _, pass := range passes {
 		pass.updateMetadata(func(updated *metadata) { updated.erasedPurgeCount = pass.saved.purgeCount })
 	}

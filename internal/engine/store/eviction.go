@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"time"
@@ -135,9 +136,11 @@ func (s *shardState) evictEntity(target collection, id []byte, asOf time.Time) {
 			continue
 		}
 		key := crdt.AppendKey(make([]byte, 0, 64), target.ID, id)
-		hash := crdt.ComputeSeededHash(key)
-		s.recordUnindexed(key, s.unindexed[hash])
-		s.store.lists.Remove(hash)
+		s.recordUnindexed(key, s.unindexed[s.store.entityHasher.hashKey(key)])
+		s.store.lists.Remove(crdt.ComputeSeededHash(key))
+		if s.store.savedIndexes.isSaving.Load() {
+			s.active.evictedKeys = append(s.active.evictedKeys, bytes.Clone(key))
+		}
 		s.store.recordEvictionTime(asOf.UnixMilli())
 		holder.Remove(id)
 		s.evictedAsOf, s.isDirty = max(s.evictedAsOf, asOf.UnixMilli()), true
@@ -187,6 +190,7 @@ func (s *shardState) undoEvictions(known *collections, target collection, cutoff
 	defer s.store.throttle.addWaiter()()
 	s.store.checkpointMutex.Lock()
 	defer s.store.checkpointMutex.Unlock()
+	s.store.savedIndexes.discardOrWarn()
 	if err := s.store.checkpointShards([]*shardState{s}); err != nil {
 		return err
 	}

@@ -180,7 +180,7 @@ func (p *expiryPass) readDueEntity(target *entityReference) (*dueEntity, error) 
 	s := p.shard
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if _, isUnindexed := s.unindexed[crdt.ComputeSeededHash(target.key)]; !isUnindexed && !target.index.Contains(target.id) || target.index.IsRetired() {
+	if _, isUnindexed := s.unindexed[s.store.entityHasher.hashKey(target.key)]; !isUnindexed && !target.index.Contains(target.id) || target.index.IsRetired() {
 		return nil, nil // The shard was replaced, or the collection was deleted.
 	}
 	entity, err := s.readOutline(target.key)
@@ -217,9 +217,8 @@ func (s *shardState) dropEntity(target *entityReference, due *dueEntity) {
 	}
 	s.entityDigest = s.entityDigest.Subtract(target.hash.DigestEntity(&crdt.Entity{Written: due.isWritten}))
 	s.writtenDigests.RecordChange(target.ID, target.hash, due.isWritten, false)
-	hash := crdt.ComputeSeededHash(target.key)
-	delete(s.outlines, hash) // It has no value, and so no blob.
-	s.forgetEntity(hash)
+	delete(s.outlines, crdt.ComputeSeededHash(target.key)) // It has no value, and so no blob.
+	s.forgetEntity(target.key)
 	s.purgeCount, s.isDirty = s.purgeCount+1, true
 	s.store.metrics.freedEntityCount.Add(1)
 }

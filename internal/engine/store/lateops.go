@@ -116,7 +116,7 @@ func (w *newerWriteSearch) searchRegisters() (*setScan, error) {
 	}
 	w.shard.mutex.lockToRead(w.target.key)
 	defer w.shard.mutex.Unlock()
-	_, isHidden := w.shard.unindexed[crdt.ComputeSeededHash(w.target.key)]
+	_, isHidden := w.shard.unindexed[w.shard.store.entityHasher.hashKey(w.target.key)]
 	if exists := isHidden || w.target.index.Contains(w.target.id); !exists || !w.mayRead {
 		w.isFound = exists
 		return nil, nil

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// loadState reads the header, and rebuilds the memory of every shard in parallel.
+// loadState reads the header, and loads the memory of every shard in parallel.
 func (s *Store) loadState() error {
 	err := s.loadHeader()
 	if err == nil {
@@ -19,11 +19,38 @@ func (s *Store) loadState() error {
 	if err != nil {
 		return err
 	}
+	for id := range shard.ID(s.options.ShardCount) {
+		s.shards = append(s.shards, &shardState{id: id, store: s})
+	}
+	if err := runOnShards(len(s.shards), func(id shard.ID) error { return s.shards[id].loadMetadata() }); err != nil {
+		return err
+	}
+	isLoaded, err := s.savedIndexes.load()
+	if err == nil && !isLoaded {
+		err = s.rebuildIndexes()
+	}
+	if err != nil {
+		return err
+	}
+	return runOnShards(len(s.shards), func(id shard.ID) error { return s.shards[id].preloadStoredLists() })
+}
+
+// runOnShards calls process for each shard, on all processors.
+func runOnShards(shardCount int, process func(shard.ID) error) error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for id := range shard.ID(shardCount) {
+		group.Go(func() error { return process(id) })
+	}
+	return group.Wait()
+}
+
+func (s *Store) rebuildIndexes() error {
 	for _, collectionIndex := range s.listIndexes() {
 		collectionIndex.BeginLoad()
 	}
 	start := time.Now()
-	err = s.loadShards()
+	err := runOnShards(len(s.shards), func(id shard.ID) error { return s.shards[id].indexStoredEntities(runtime.GOMAXPROCS(0)) })
 	readAt := time.Now()
 	for _, collectionIndex := range s.listIndexes() {
 		collectionIndex.FinishLoad()
@@ -34,19 +61,20 @@ func (s *Store) loadState() error {
 	return err
 }
 
-func (s *Store) loadShards() error {
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for id := range shard.ID(s.options.ShardCount) {
-		state := &shardState{id: id, store: s}
-		s.shards = append(s.shards, state)
-		group.Go(func() error { return state.loadStoredState(runtime.GOMAXPROCS(0)) })
-	}
-	return group.Wait()
-}
-
 // loadStoredState rebuilds the shard's memory from Pebble. The indexes must hold none of its entities.
 func (s *shardState) loadStoredState(workerCount int) error {
+	err := s.loadMetadata()
+	if err == nil {
+		err = s.indexStoredEntities(workerCount)
+	}
+	if err != nil {
+		return err
+	}
+	return s.preloadStoredLists()
+}
+
+// loadMetadata resets the shard to its stored state without entities.
+func (s *shardState) loadMetadata() error {
 	encoded, err := appendStoredValue(nil, s.store.database, keyspaceMetadata.appendKey(nil, s.id, nil))
 	if err != nil {
 		return err
@@ -55,7 +83,7 @@ func (s *shardState) loadStoredState(workerCount int) error {
 	if err != nil {
 		return fmt.Errorf("metadata of shard %d: %w", s.id, err)
 	}
-	dropped, err := s.dropStoredRecords(s.store.collections.Load().deletions, saved, func(crdt.SeededHash) {})
+	dropped, err := s.dropStoredRecords(s.store.collections.Load().deletions, saved, func([]byte) {})
 	if err != nil {
 		return err
 	}
@@ -65,18 +93,16 @@ func (s *shardState) loadStoredState(workerCount int) error {
 	if len(encoded) > 0 {
 		s.store.removeTimes.recordLoad()
 	}
-	if err := s.loadMarker(); err != nil {
-		return err
-	}
+	return s.loadMarker()
+}
+
+func (s *shardState) indexStoredEntities(workerCount int) error {
 	digest, err := s.loadEntities(workerCount)
 	s.latestFrozenWrite = s.latestLoadedWrite
-	if err == nil {
-		err = verifyEntityDigest(s.id, digest, saved.entityDigest)
-	}
 	if err != nil {
 		return err
 	}
-	return s.preloadStoredLists()
+	return verifyEntityDigest(s.id, digest, s.saved.entityDigest)
 }
 
 // entityDecoder decodes and checks the entity records of one shard, and sums their digest terms.

@@ -22,10 +22,10 @@ type entityLoader struct {
 
 // loadBatch holds records as pairs of length-prefixed key suffix and value, and the memory to index them.
 type loadBatch struct {
-	records []byte
-	decoder entityDecoder
-	indexer entityIndexer
-	ids     [][]byte
+	records   []byte
+	decoder   entityDecoder
+	indexer   entityIndexer
+	keys, ids [][]byte
 }
 
 var loadBatchPool = sync.Pool{New: func() any { return new(loadBatch) }}
@@ -65,20 +65,7 @@ func (l *entityLoader) indexBatch(batch *loadBatch) error {
 			return err
 		}
 		latestWrite = max(latestWrite, decoder.entity.FindLatestWrite())
-		if isLargeEntity(&decoder.entity) {
-			created := batch.indexer.newOutline(s, &target, &decoder.entity)
-			l.mutex.Lock()
-			s.addOutline(target.key, created)
-			l.mutex.Unlock()
-		} else {
-			batch.indexer.putEntity(s, &target, &decoder.entity)
-		}
-		if s.selectIndex(target.collection, &decoder.entity) == target.index {
-			continue
-		}
-		l.mutex.Lock()
-		s.recordUnindexed(target.key, getEntityLifecycle(&decoder.entity))
-		l.mutex.Unlock()
+		l.loadEntity(&batch.indexer, &target, &decoder.entity)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -87,17 +74,51 @@ func (l *entityLoader) indexBatch(batch *loadBatch) error {
 	return nil
 }
 
-// prefetchWindow covers the next windowSize records of reader, as far as they are of one collection.
+// loadEntity adds an entity that has no outline, and is not among the deleted or unindexed ones.
+func (l *entityLoader) loadEntity(indexer *entityIndexer, target *entityReference, entity *crdt.Entity) (isVisible bool) {
+	s := l.shard
+	if isLargeEntity(entity) {
+		created := indexer.newOutline(s, target, entity)
+		l.mutex.Lock()
+		s.addOutline(target.key, created)
+		l.mutex.Unlock()
+	} else {
+		indexer.putEntity(s, target, entity)
+	}
+	if s.selectIndex(target.collection, entity) == target.index {
+		return true
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	s.recordUnindexed(target.key, getEntityLifecycle(entity))
+	return false
+}
+
+// prefetchWindow covers the next windowSize records of reader.
 func (b *loadBatch) prefetchWindow(reader codec.Reader) {
-	var first collection
-	for b.ids = b.ids[:0]; len(b.ids) < windowSize && reader.Len() > 0; reader.Bytes() {
-		target, id, err := b.decoder.collections.parseEntitySuffix(reader.Bytes())
-		if err != nil || len(b.ids) > 0 && target != first {
+	for b.keys = b.keys[:0]; len(b.keys) < windowSize && reader.Len() > 0; reader.Bytes() {
+		b.keys = append(b.keys, reader.Bytes())
+	}
+	b.ids = b.decoder.collections.prefetchKeys(b.ids, b.keys)
+}
+
+// prefetchKeys loads what the indexes read for entity keys. It returns the reusable memory of ids.
+func (c *collections) prefetchKeys(ids, keys [][]byte) [][]byte {
+	var run collection
+	ids = ids[:0]
+	for _, key := range keys {
+		target, id, err := c.parseEntitySuffix(key)
+		if err != nil {
 			break
 		}
-		first, b.ids = target, append(b.ids, id)
+		if len(ids) > 0 && target != run {
+			run.index.Prefetch(ids)
+			ids = ids[:0]
+		}
+		run, ids = target, append(ids, id)
 	}
-	if len(b.ids) > 0 {
-		first.index.Prefetch(b.ids)
+	if len(ids) > 0 {
+		run.index.Prefetch(ids)
 	}
+	return ids
 }

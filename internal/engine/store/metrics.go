@@ -11,7 +11,7 @@ type metrics struct {
 	listSetReadCount                                          atomic.Uint64
 	checkpointCount, checkpointNanoseconds, stallCount        atomic.Uint64
 	entityReadCount, identityLoadCount, reclaimedElementCount atomic.Uint64
-	digestedBytes, freedEntityCount                           atomic.Uint64
+	digestedBytes, freedEntityCount, indexSaveCount           atomic.Uint64
 
 	registered []prometheus.Collector
 }
@@ -56,6 +56,8 @@ func (s *Store) registerMetrics() {
 		newGauge("entities", "Visible entities.", s.CountEntities),
 		collectionCollector{s},
 		newGauge("disk_bytes", "Size of the store on disk.", func() int64 { return int64(s.readDatabaseMetrics().DiskSpaceUsage()) }),
+		newCounter("index_saves_total", "Images of the indexes written.", m.indexSaveCount.Load),
+		newGauge("saved_index_bytes", "Size of the saved indexes on disk. While it is 0, a restart rebuilds the indexes.", s.savedIndexes.measureDiskBytes),
 		newGauge("read_amplification", "Sorted runs that a read may visit.", func() int { return s.readDatabaseMetrics().ReadAmp() }),
 	}
 	s.options.Registry.MustRegister(m.registered...)

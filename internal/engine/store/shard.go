@@ -39,7 +39,7 @@ type shardState struct {
 	hasHashedSets bool
 	// unindexed holds the entities that have state and are not in their collection's index, and whether each is deleted or purged.
 	// With the indexes it tells a new entity from an existing one without reading the disk.
-	unindexed map[crdt.SeededHash]operation.Lifecycle
+	unindexed map[entityHash]operation.Lifecycle
 	// latestFrozenWrite bounds the timestamps of the entities in stored and frozen. latestLoadedWrite is its value at the load.
 	latestFrozenWrite, latestLoadedWrite hlc.Timestamp
 	setDigest                            setDigest
@@ -69,7 +69,7 @@ func (s *shardState) resetState(saved metadata) {
 	s.saved, s.metadata, s.isDirty = saved, saved, false
 	s.applied = slices.Clone(saved.applied)
 	s.identities = identity.NewTable(&s.store.identityBudget, s.loadIdentities, saved.identityEnd)
-	s.unindexed, s.latestFrozenWrite, s.latestLoadedWrite = map[crdt.SeededHash]operation.Lifecycle{}, 0, 0
+	s.unindexed, s.latestFrozenWrite, s.latestLoadedWrite = map[entityHash]operation.Lifecycle{}, 0, 0
 	s.scratch = new(applyScratch)
 	s.writtenDigests, s.evictionCatalog = nil, s.store.Catalog()
 	s.setVersion++

@@ -149,6 +149,7 @@ func (s *Store) replaceShard(state *shardState, tables *tableWriter) error {
 	if err := s.saveCatalog(); err != nil {
 		return err
 	}
+	s.savedIndexes.discardOrWarn()
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if err := s.ingestTables(tables); err != nil {

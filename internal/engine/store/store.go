@@ -54,8 +54,11 @@ type Options struct {
 	Now     func() time.Time // The wall clock by which set elements expire.
 	// GetSafeTime returns the time by which expired entities leave the indexes. None do if it is nil or unconfirmed.
 	GetSafeTime func() (safeTime time.Time, isConfirmed bool)
-	Logger      *slog.Logger
-	Registry    prometheus.Registerer
+	// GetDiskHeadroom returns the bytes that the disk can take before writes are refused. The saved indexes give way before that.
+	// Nil means no limit.
+	GetDiskHeadroom func() int64
+	Logger          *slog.Logger
+	Registry        prometheus.Registerer
 	// BeforeApply, if set, receives the argument of every Apply. It must not keep it.
 	BeforeApply func([]stream.Entry)
 	// BeforeApplyPack is the same for each pack of ApplyPacks.
@@ -79,6 +82,8 @@ type Options struct {
 	BlockCacheBytes int64
 
 	minArchivedBytes int    // Replaces defaultMinArchivedBytes.
+	minSavedEntities int    // Replaces defaultMinSavedEntities.
+	isSavedByTest    bool   // No background task saves or discards the indexes.
 	whileUnlocked    func() // If set, runs in each call of runUnlocked.
 }
 
@@ -97,6 +102,7 @@ func (o *Options) applyDefaults() {
 	o.IdentityCacheBytes = cmp.Or(o.IdentityCacheBytes, min(64<<20, memoryBytes/32))
 	o.IdentityFilterBytes = cmp.Or(o.IdentityFilterBytes, min(320<<20, memoryBytes/32))
 	o.minArchivedBytes = cmp.Or(o.minArchivedBytes, defaultMinArchivedBytes)
+	o.minSavedEntities = cmp.Or(o.minSavedEntities, defaultMinSavedEntities)
 	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, min(64<<20, memoryBytes/32))
 }
 
@@ -105,6 +111,7 @@ type Store struct {
 	options        Options
 	database       *pebble.DB
 	databaseConfig *pebble.Options
+	compactions    *compactionScheduler
 	shards         []*shardState // Indexed by shard.ID. A shard that the node does not hold is empty.
 	lists          *listcache.Cache
 	identityBudget identity.Budget
@@ -115,6 +122,8 @@ type Store struct {
 	postponement   postponement
 	erasure        erasureState
 	hiddenFilter   hiddenFilter
+	entityHasher   entityHasher
+	savedIndexes   savedIndexes
 	reservations   reservations
 	lateOps        lateOps
 	setSizes       *setSizes
@@ -145,7 +154,7 @@ type Store struct {
 	closeOnce         sync.Once
 }
 
-// Open opens or creates the store in options.Directory, and rebuilds the indexes from it.
+// Open opens or creates the store in options.Directory, and loads or rebuilds the indexes.
 func Open(options Options) (*Store, error) {
 	if options.ShardCount < 1 || options.ShardCount > shard.MaxCount {
 		return nil, fmt.Errorf("open store: ShardCount %d is not between 1 and %d", options.ShardCount, shard.MaxCount)
@@ -158,10 +167,13 @@ func Open(options Options) (*Store, error) {
 		writeTimes:       newWriteTimes(options.WriteBufferBytes),
 		removeTimes:      removeTimes{bySet: newWriteTimes(options.WriteBufferBytes / 8)},
 		reservations:     reservations{byEntity: map[crdt.SeededHash]*reservation{}},
+		entityHasher:     entityHasher(shard.NewSecret()),
 		setSizes:         newSetSizes(),
 		checkpointSignal: make(chan struct{}, 1),
 		sweepSignal:      make(chan struct{}, 1),
 	}
+	s.savedIndexes.store = s
+	getBuildID()
 	s.backgroundContext, s.stopBackground = context.WithCancel(context.Background())
 	s.collections.Store(newUnindexedCollections(&schema.Catalog{}))
 	if err := s.openDatabase(); err != nil {
@@ -171,9 +183,16 @@ func Open(options Options) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("load store in %s: %w", options.Directory, s.recordFailure(err)), s.Close())
 	}
 	s.registerMetrics()
+	s.compactions.start()
+	if s.savedIndexes.series.Load() != nil {
+		s.background.Go(s.verifyStoredEntities)
+	}
 	s.background.Go(func() { s.runOnSignal(s.checkpointSignal, "checkpoint", s.checkpointIfFull) })
 	s.background.Go(func() { s.runOnSignal(s.sweepSignal, "sweep", s.sweepShards) })
 	s.background.Go(s.runErasures)
+	if !options.isSavedByTest {
+		s.background.Go(func() { s.runPeriodically("save indexes", s.savedIndexes.maintain) })
+	}
 	s.background.Go(func() { s.runPeriodically("evict entities", s.evictIfDue) })
 	s.background.Go(func() { s.runPeriodically("free entities", s.freeExpiredEntities) })
 	s.background.Go(func() { s.runPeriodically("drop collections", s.dropDeletedCollections) })

@@ -138,5 +138,6 @@ func (s *Store) ingestTables(writers ...*tableWriter) error {
 	if err := s.database.Ingest(context.Background(), paths); err != nil {
 		return fmt.Errorf("ingest %d tables: %w", len(paths), err)
 	}
+	s.compactions.UpdateGetAllowedWithoutPermission() // More tables may allow more compactions.
 	return nil
 }

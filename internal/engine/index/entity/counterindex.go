@@ -17,13 +17,12 @@ const (
 )
 
 // counterThresholds are the round numbers that filters usually name, and then powers of ten.
-var counterThresholds = []int64{0, 1, 2, 5, 10, 20, 50, 100, 200, 500, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8}
+var counterThresholds = [...]int64{0, 1, 2, 5, 10, 20, 50, 100, 200, 500, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8}
 
 // counterIndex finds the slots whose counter may be in a range. Counters change too often for the posting lists of
 // segments, so it is in the order of slots, changes in place, and serves all rank profiles.
 //
 // It has a bitmap of the slots for each threshold. An increment seldom crosses one, and then changes one bit.
-// A word of a bitmap belongs to one stripe, because stripes take slotsPerBlock slots at a time.
 //
 // Invariant, outside a write: the bit of a slot is set if the counter in its row and 0 are on different
 // sides of the threshold. So the bits of new slots and new fields start as zeros.
@@ -45,7 +44,7 @@ func (s *Store) addCounterIndexes(added []*Field) {
 	}
 	rowCount := 0
 	for _, field := range added {
-		field.counterIndex = counterIndex{thresholds: counterThresholds, firstRow: uint32(rowCount)}
+		field.counterIndex = counterIndex{thresholds: counterThresholds[:], firstRow: uint32(rowCount)}
 		if field.HalfLife > 0 {
 			field.thresholds = counterThresholds[:2] // The word of a decayed counter is no count, but has its sign.
 		}
@@ -105,6 +104,25 @@ func (x *counterIndex) recordCounter(slot Slot, previous, next int64) {
 	lower, higher := min(previous, next), max(previous, next)
 	for threshold := x.countThresholds(lower); threshold < len(x.thresholds) && x.thresholds[threshold] <= higher; threshold++ {
 		flipBit(x.findWord(slot, threshold), slot)
+	}
+}
+
+// indexBlock sets the bits of the slotsPerBlock slots from first, whose rows have just been loaded.
+func (f *Field) indexBlock(layout *Layout, first Slot) {
+	var slotsByCount [len(counterThresholds) + 1]uint64 // By the number of thresholds that their counters reach.
+	for offset := range Slot(slotsPerBlock) {
+		value := layout.LoadCounter(first+offset, f)
+		f.recordMagnitude(first, value)
+		slotsByCount[f.countThresholds(value)] |= 1 << offset
+	}
+	below := uint64(0)
+	for threshold, limit := range f.thresholds {
+		below |= slotsByCount[threshold]
+		if limit <= 0 {
+			*f.findWord(first, threshold) = below
+		} else {
+			*f.findWord(first, threshold) = ^below
+		}
 	}
 }
 
@@ -226,8 +244,22 @@ func intersectGroups(output, left, right *GroupBitmap, leftInversion, rightInver
 }
 
 // flipOccupancy records that slot has gained or lost its entity. The caller holds the lock of its stripe.
-func (s *Store) flipOccupancy(slot Slot) {
-	flipBit(s.occupiedSlots.Word(slot/GroupSlots, int(slot/64%groupWords)), slot)
+func (s *Store) flipOccupancy(slot Slot) { flipBit(s.findOccupancyWord(slot), slot) }
+
+func (s *Store) findOccupancyWord(slot Slot) *uint64 {
+	return s.occupiedSlots.Word(slot/GroupSlots, int(slot/64%groupWords))
 }
 
-func flipBit(word *uint64, slot Slot) { atomic.StoreUint64(word, *word^1<<(slot%64)) }
+// LoadOccupancy returns a bit for each of the 64 slots from first, which is a multiple of 64. It is set if the slot has an entity.
+func (s *Store) LoadOccupancy(first Slot) uint64 {
+	return atomic.LoadUint64(s.findOccupancyWord(first))
+}
+
+// flipBit requires the lock of slot. After a load, the other slots of word may belong to other stripes.
+func flipBit(word *uint64, slot Slot) {
+	if bit := uint64(1) << (slot % 64); atomic.LoadUint64(word)&bit == 0 {
+		atomic.OrUint64(word, bit)
+	} else {
+		atomic.AndUint64(word, ^bit)
+	}
+}

@@ -115,6 +115,7 @@ type Layout struct {
 	counters        []*Field
 	decayedCounters []*Field // A subset of counters.
 	recordFields    []Field  // Indexed by Position.
+	fieldCounts     []int    // The length of Fields after each extension.
 	rows            *offheap.Table
 	addedColumns    []*offheap.Table // One table for each schema change that added fixed-width fields.
 }
@@ -122,6 +123,9 @@ type Layout struct {
 // extend returns the layout with the fields that it lacks, but without their tables.
 func (l Layout) extend(fields []schema.Field) *Layout {
 	firstAdded := len(l.Fields)
+	if len(fields) > firstAdded {
+		l.fieldCounts = append(slices.Clip(l.fieldCounts), len(fields))
+	}
 	l.Fields, l.RangeFields, l.recordFields = slices.Clone(l.Fields), slices.Clone(l.RangeFields), slices.Clone(l.recordFields)
 	for id := firstAdded; id < len(fields); id++ {
 		field := Field{ID: schema.FieldID(id), Type: fields[id].Type, hasher: l.hasher, jsonKey: newJSONKey(fields[id].Name)}

@@ -7,8 +7,8 @@ const maxResidentColdBytes = 4 << 20
 
 // NewStoreWithBlobsOf returns an empty store for rarely read entities, whose records refer to the blobs of parent.
 // A reader must also be within an epoch of parent.
-func NewStoreWithBlobsOf(parent *Store, fields []schema.Field) *Store {
-	store := NewStore(fields, parent.Hasher, parent.arena.scratchDirectory)
+func NewStoreWithBlobsOf(parent *Store, fields []schema.Field, fieldCounts ...int) *Store {
+	store := NewStore(fields, parent.Hasher, parent.arena.scratchDirectory, fieldCounts...)
 	store.arena.parent = &parent.arena
 	return store
 }

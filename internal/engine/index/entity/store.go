@@ -61,11 +61,16 @@ type stripe struct {
 }
 
 // NewStore returns an empty store. Large records go to files in scratchDirectory.
-func NewStore(fields []schema.Field, hasher shard.Hasher, scratchDirectory string) *Store {
+// A store that will be loaded needs the SavedStore.FieldCounts.
+func NewStore(fields []schema.Field, hasher shard.Hasher, scratchDirectory string, fieldCounts ...int) *Store {
 	store := &Store{Hasher: hasher, seed: maphash.MakeSeed()}
 	store.arena.scratchDirectory, store.pages.table = scratchDirectory, offheap.NewTable(pageRowWords)
 	store.arena.smallMemory = offheap.Region{ChunkBytes: chunkBytes, MaxChunks: len(store.arena.chunks)}
-	layout := Layout{hasher: &store.Hasher, arena: &store.arena}.extend(fields)
+	layout := &Layout{hasher: &store.Hasher, arena: &store.arena}
+	for _, count := range fieldCounts {
+		layout = layout.extend(fields[:count])
+	}
+	layout = layout.extend(fields)
 	layout.rows = store.addTable(headerWords + layout.WordCount)
 	store.occupiedSlots = store.addGroupedTable(groupWords, GroupSlots, 1)
 	store.publishLayout(layout)
@@ -173,14 +178,26 @@ func (s *Store) appendNewSlots(slots []Slot) []Slot {
 	s.tablesMutex.Lock()
 	defer s.tablesMutex.Unlock()
 	end := s.SlotCount() + slotsPerBlock
-	for _, table := range s.tables {
-		table.coverSlots(end)
-	}
-	s.slotCount.Store(end)
+	s.raiseSlotCount(end)
 	for offset := range Slot(slotsPerBlock) {
 		slots = append(slots, end-1-offset)
 	}
 	return slots
+}
+
+// raiseSlotCount requires that the caller holds tablesMutex.
+func (s *Store) raiseSlotCount(end Slot) {
+	for _, table := range s.tables {
+		table.coverSlots(end)
+	}
+	s.slotCount.Store(end)
+}
+
+// growTables makes the slots below end accessible, and gives them to no stripe.
+func (s *Store) growTables(end Slot) {
+	s.tablesMutex.Lock()
+	defer s.tablesMutex.Unlock()
+	s.raiseSlotCount(max(end, s.SlotCount()))
 }
 
 // Handle is exclusive write access to one id.
@@ -305,13 +322,17 @@ func (h *Handle) Replace(layout *Layout, words []uint64, reference Reference) {
 
 // Remove deletes an entity that exists.
 func (h *Handle) Remove() {
-	h.replaceRow(h.store.Layout(), &Row{})
+	h.freeSlot()
 	h.ids.remove(h.hash, h.Slot)
+	h.stripe.entityCount.Add(-1)
+	h.Exists = false
+}
+
+func (h *Handle) freeSlot() {
+	h.replaceRow(h.store.Layout(), &Row{})
 	h.store.removeOutlier(h.Slot)
 	h.store.flipOccupancy(h.Slot)
 	h.stripe.freeSlots = append(h.stripe.freeSlots, h.Slot)
-	h.stripe.entityCount.Add(-1)
-	h.Exists = false
 }
 
 func (h *Handle) replaceRow(layout *Layout, row *Row) {

@@ -2,6 +2,7 @@ package entity
 
 import (
 	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
@@ -42,4 +43,30 @@ func (f *Field) appendValue(buffer []byte, words []uint64, record Record) []byte
 		}
 	}
 	return buffer
+}
+
+// AreWellFormed reports whether values have the types and sizes that Decode and LoadExactStates give.
+func (l *Layout) AreWellFormed(values []schema.Value) bool {
+	for id, value := range values {
+		if id >= len(l.Fields) || !value.IsAbsent() && !l.Fields[id].isWellFormed(value) {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *Field) isWellFormed(value schema.Value) bool {
+	const wordBytes = 8
+	switch sizeBytes := len(value) - 1; {
+	case value.Type() != f.Type:
+		return false
+	case f.Type == schema.TypeKeywords:
+		return isKeywordList(value.Bytes())
+	case f.Type == schema.TypeTimestamp:
+		return sizeBytes == wordBytes || sizeBytes == 2*wordBytes
+	case f.HalfLife > 0:
+		return sizeBytes == wordBytes+decay.CounterSize
+	default:
+		return sizeBytes == wordBytes || !f.IsFixedWidth()
+	}
 }

@@ -30,25 +30,36 @@ func (r *Ranking) BuildInBackground() {
 // RunInBackground starts work, for which Close waits, unless the ranking is closed.
 func (r *Ranking) RunInBackground(work func()) {
 	go func() { // A search that calls this must not wait for the mutex.
-		r.mutex.Lock()
-		if r.isClosed.Load() {
-			r.mutex.Unlock()
-			return
+		if r.addBuild() {
+			defer r.builds.Done()
+			work()
 		}
-		r.builds.Add(1)
-		r.mutex.Unlock()
-		defer r.builds.Done()
-		work()
 	}()
 }
 
+// addBuild makes Close wait for a call of builds.Done. It returns false if the ranking is closed.
+func (r *Ranking) addBuild() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isClosed.Load() {
+		return false
+	}
+	r.builds.Add(1)
+	return true
+}
+
 func (r *Ranking) buildAll(parallelism int) {
+	r.buildSlots(parallelism, int(r.store.SlotCount()), func(index int) entity.Slot { return entity.Slot(index) })
+}
+
+// buildSlots is the initial build, of the entities in slotCount slots.
+func (r *Ranking) buildSlots(parallelism, slotCount int, getSlot func(index int) entity.Slot) {
 	build := r.beginBuild(r.group.initialBuilds)
 	if build == nil {
 		return
 	}
 	build.parallelism = parallelism
-	build.collect(int(r.store.SlotCount()), 0, func(index int) (uint32, Sequence) { return uint32(index), 0 })
+	build.collect(slotCount, 0, func(index int) (uint32, Sequence) { return getSlot(index), 0 })
 	if build.finish() {
 		r.isReady.Store(true)
 	}

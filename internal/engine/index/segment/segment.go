@@ -14,6 +14,8 @@ const denseRatio = 64
 
 const (
 	signedFlag        = 1 << 31
+	shortenedFlag     = 1 << 30 // See Save.
+	listFlags         = signedFlag | shortenedFlag
 	bitmapHeaderWords = 4
 )
 
@@ -47,7 +49,7 @@ type List struct {
 	Postings []uint32
 	Bitmap   []uint64
 	Head     uint32
-	Count    uint32
+	Count    uint32 // At the build. A list of a loaded segment may have lost the ranks that were outdated.
 	// PostingBits is part of the posting of each of the ranks in every term's list. TextBits is part of
 	// their text signatures in every other list that is no longer than this one. Both may be 0.
 	PostingBits, TextBits uint32
@@ -58,7 +60,7 @@ func (l *List) TextSignatures() []uint32 {
 	if l.TextBits == 0 || l.Postings == nil {
 		return nil
 	}
-	return l.Postings[l.Count : 2*l.Count]
+	return l.Postings[l.Count : int(l.Count)+len(l.Postings)]
 }
 
 // Len returns the number of ranks.
@@ -110,7 +112,7 @@ func (t *Term) HasKey(key uint64) bool { return t.key == key }
 
 // CountRanks returns the length of the list of a term of this segment.
 func (s *Segment) CountRanks(term *Term) int {
-	return max(1, int(s.postings.Items[term.offset]&^signedFlag))
+	return max(1, int(s.postings.Items[term.offset]&^listFlags))
 }
 
 // List returns the posting list of a term of this segment.
@@ -119,19 +121,22 @@ func (s *Segment) List(term *Term) List {
 		return List{Postings: term.head[:], Head: term.Head(), Count: 1}
 	}
 	stored := s.postings.Items[term.offset:]
-	list := List{Head: term.Head(), Count: stored[0] &^ signedFlag}
+	list := List{Head: term.Head(), Count: stored[0] &^ listFlags}
 	if s.isDense(list.Count) {
 		list.Bitmap, list.PostingBits, list.TextBits = s.findBitmap(stored[1]), stored[2], stored[3]
 		return list
 	}
 	list.Postings = stored[1:][:list.Count]
+	if stored[0]&shortenedFlag != 0 {
+		list.Postings = list.Postings[:stored[list.Count]]
+	}
 	if stored[0]&signedFlag != 0 {
 		list.TextBits = computeSparseTextBits(term.key)
 	}
 	return list
 }
 
-// Postings returns the list of a term of this segment that is not a bitmap.
+// Postings returns the list of a term of this segment, which has no bitmaps and was not loaded.
 func (s *Segment) Postings(term *Term) []uint32 {
 	if term.offset == 0 {
 		return term.head[:]

@@ -1,0 +1,116 @@
+package store
+
+import (
+	"errors"
+	"flag"
+	"log/slog"
+	"os"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/base/resourceusage"
+	"github.com/feeddb/feeddb/internal/lab/workload"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	directoryFlag = flag.String("store.directory", "", "directory that BenchmarkPrepareRestart fills and BenchmarkRestart opens")
+	savesFlag     = flag.Bool("store.saves", true, "whether BenchmarkPrepareRestart saves the indexes")
+)
+
+// denseNodeOpRate is the share of one of 32 nodes in 300,000 ops a second.
+const denseNodeOpRate = 10_000
+
+func newRestartOptions(b *testing.B) Options {
+	if *directoryFlag == "" {
+		b.Skip("-store.directory is not set")
+	}
+	logger := slog.New(slog.NewTextHandler(os.Stdout, nil))
+	return Options{Directory: *directoryFlag, ShardCount: *heldShardsFlag, Catalog: newWorkloadLog(b, 1, 0, 1).catalog, Logger: logger, isSavedByTest: true}
+}
+
+func importItems(b *testing.B, s *Store) {
+	var group errgroup.Group
+	workerCount := runtime.GOMAXPROCS(0)
+	for worker := range workerCount {
+		log := newWorkloadLog(b, len(s.shards), 1+worker, len(s.shards))
+		group.Go(func() (err error) {
+			for item := worker; item < log.ItemCount && err == nil; {
+				for end := min(item+1000*workerCount, log.ItemCount); item < end; item += workerCount {
+					log.queueOp(&workload.Op{Kind: workload.OpUpload, Entity: uint32(item)})
+				}
+				_, err = log.applyQueued(s.Apply)
+			}
+			return err
+		})
+	}
+	assertion.RequireNoError(b, group.Wait())
+	waitForCompactions(b, s)
+}
+
+// BenchmarkPrepareRestart imports every item, saves the indexes, and applies store.traffic of a dense node's writes, with a checkpoint
+// for each 30 s of them. Run it with -benchtime 1x.
+func BenchmarkPrepareRestart(b *testing.B) {
+	const checkpointInterval = 30 * time.Second
+	s, err := Open(newRestartOptions(b))
+	assertion.RequireNoError(b, err)
+	defer func() { assertion.RequireNoError(b, s.Close()) }()
+	removeWaiter := s.throttle.addWaiter()
+	measurePhase(b, "imported-item", func() int { importItems(b, s); return *itemCountFlag })
+	removeWaiter()
+	for previous := time.Duration(0); resourceusage.ReadCPUTime()-previous > 100*time.Millisecond; time.Sleep(2 * time.Second) { // The indexes are compacting.
+		previous = resourceusage.ReadCPUTime()
+	}
+	if *savesFlag {
+		start := time.Now()
+		measurePhase(b, "saved-item", func() int { assertion.RequireNoError(b, s.savedIndexes.saveImage()); return *itemCountFlag })
+		b.ReportMetric(time.Since(start).Seconds(), "save-s")
+	}
+	imageBytes := s.savedIndexes.measureDiskBytes()
+	b.ReportMetric(float64(imageBytes)/float64(*itemCountFlag), "image-B/item")
+	b.ReportMetric(float64(s.database.Metrics().DiskSpaceUsage())/float64(*itemCountFlag), "store-B/item")
+
+	log := newWorkloadLog(b, len(s.shards), 0, len(s.shards))
+	log.queueTraffic(1, denseNodeOpRate, *trafficFlag, 50*time.Millisecond)
+	defer s.throttle.addWaiter()()
+	measurePhase(b, "op", func() int {
+		unsavedCount := 0
+		count, err := log.applyQueued(func(entries []stream.Entry) (err error) {
+			if unsavedCount += len(entries); unsavedCount > denseNodeOpRate*int(checkpointInterval.Seconds()) {
+				unsavedCount = 0
+				_, err = s.Checkpoint()
+			}
+			return errors.Join(err, s.Apply(entries))
+		})
+		_, checkpointErr := s.Checkpoint()
+		assertion.RequireNoError(b, errors.Join(err, checkpointErr))
+		b.ReportMetric(float64(s.savedIndexes.measureDiskBytes()-imageBytes)/float64(count), "delta-B/op")
+		return count
+	})
+	if current := s.savedIndexes.series.Load(); current != nil {
+		_, cost := current.sumUsage()
+		b.ReportMetric(float64(cost)/float64(s.CountEntities()/imageCostDivisor), "share-of-due-cost")
+	}
+}
+
+// BenchmarkRestart measures the time to open the result of BenchmarkPrepareRestart, and the memory. Run it with -benchtime 1x,
+// in another process. Without the directory "index" it rebuilds the indexes.
+func BenchmarkRestart(b *testing.B) {
+	options := newRestartOptions(b)
+	var s *Store
+	measurePhase(b, "item", func() int {
+		start, err := time.Now(), error(nil)
+		s, err = Open(options)
+		assertion.RequireNoError(b, err)
+		b.ReportMetric(time.Since(start).Seconds(), "restart-s")
+		return *itemCountFlag
+	})
+	if count := s.CountEntities(); count < *itemCountFlag*9/10 {
+		b.Errorf("%d entities after the restart, expected about %d", count, *itemCountFlag)
+	}
+	b.ReportMetric(float64(resourceusage.ReadResidentBytes())/float64(s.CountEntities()), "resident-B/item")
+	assertion.RequireNoError(b, s.Close())
+}
