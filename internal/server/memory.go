@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/base/hugepages"
 	"github.com/feeddb/feeddb/internal/base/resourceusage"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
@@ -28,6 +30,9 @@ const (
 	heapInterval                = time.Second
 	minForcedCollectionInterval = 10 * time.Second
 
+	// minBusyAllocationBytes is what a router allocates in a heapInterval at about 1,000 queries/s. An idle one keeps its small pages.
+	minBusyAllocationBytes = 2 << 20
+
 	maxGrowthBytesPerSecond = 2 << 30
 	maxSampleAgeSeconds     = 10
 )
@@ -40,9 +45,20 @@ func (n *node) prepareHeap(ctx context.Context) error {
 			ballast[index] = make([]byte, ballastBlockBytes)
 		}
 		n.addCloser(func() error { runtime.KeepAlive(ballast); return nil })
+		go collapseHeap(ctx)
 	}
 	go n.limitHeap(ctx)
 	return nil
+}
+
+// collapseHeap keeps the heap of a busy router on huge pages.
+func collapseHeap(ctx context.Context) {
+	collapser, samples := hugepages.NewCollapser(), []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	for previousBytes := uint64(math.MaxInt64); collapser != nil && concurrency.WaitForTick(ctx, heapInterval); previousBytes = samples[0].Value.Uint64() {
+		if metrics.Read(samples); samples[0].Value.Uint64() >= previousBytes+minBusyAllocationBytes {
+			collapser.CollapsePages(time.Now())
+		}
+	}
 }
 
 // limitHeap adapts the garbage collector to the memory that the indexes and caches, which are off the heap, leave to it.
