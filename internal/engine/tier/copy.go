@@ -14,7 +14,7 @@ import (
 // CopyOptions are the settings of a Copy.
 type CopyOptions struct {
 	ShardCount int
-	// SizeBytes bounds the sum of the sizes of the rules. Between two loads a rule can exceed its size by a quarter.
+	// SizeBytes bounds the sum of the sizes of the rules, and of the overhead of their indexes. Between two loads a rule can exceed its size by a quarter.
 	SizeBytes        int
 	ScratchDirectory string // As in index.Options.
 }
@@ -36,7 +36,7 @@ type Copy struct {
 	demand
 }
 
-// collections is one immutable version of the catalog with the index of each collection that has had a rule.
+// collections is one immutable version of the catalog with the index of each collection that has a rule or entities.
 type collections struct {
 	catalog *schema.Catalog
 	indexes [schema.MaxCollections]*index.Index

@@ -73,6 +73,8 @@ type demand struct {
 	rules        []*rule
 	tries        map[profileKey]*termTrie[indexedRule] // Immutable.
 	rulesVersion uint64
+	// indexOverheadBytes is the part of the general rules' share that the indexes took when the rules last changed.
+	indexOverheadBytes int
 
 	missCounts      [missCounterSize]uint8 // By the hash of a rule's plan.
 	windowMissCount int
@@ -171,7 +173,7 @@ func (c *Copy) recordMiss(plan *query.Plan, now time.Time) (mayGrow bool) {
 
 func (c *Copy) getMaxSize(r *rule) int {
 	if r.isGeneral() {
-		return (c.SizeBytes - c.SizeBytes/specificShareDivisor) / max(len(c.tries), 1)
+		return (c.SizeBytes - c.SizeBytes/specificShareDivisor - c.indexOverheadBytes) / max(len(c.tries), 1)
 	}
 	return c.SizeBytes / maxSpecificDivisor
 }
@@ -188,7 +190,7 @@ func (c *Copy) isLoaded(r *rule, now time.Time) bool {
 }
 
 func (c *Copy) addRule(plan *query.Plan, now time.Time) {
-	if c.ensureIndex(plan.Collection) != nil {
+	if !c.makeRoomForIndex(plan.Collection, now) || c.ensureIndex(plan.Collection) != nil {
 		return
 	}
 	var parser termParser
@@ -245,6 +247,7 @@ func (c *Copy) setRules(rules []*rule) {
 		}
 		c.tries[r.profile].insert(r.terms, indexedRule{r, index})
 	}
+	c.indexOverheadBytes = min(c.collections.Load().measureIndexOverhead(nil), c.SizeBytes/indexShareDivisor)
 	for _, r := range rules {
 		r.sizeBytes = min(r.sizeBytes, c.getMaxSize(r))
 	}
@@ -255,6 +258,14 @@ func (c *Copy) setRules(rules []*rule) {
 // ExpireRules removes the rules that no query uses, and reports whether any remain. The driver calls it
 // about every 100 ms, and has a Follower for each shard only while it returns true.
 func (c *Copy) ExpireRules(now time.Time) (hasRules bool) {
+	hasRules = c.removeUnusedRules(now)
+	for _, dropped := range c.dropUnusedIndexes() {
+		dropped.Close()
+	}
+	return hasRules
+}
+
+func (c *Copy) removeUnusedRules(now time.Time) (hasRules bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, r := range c.rules {

@@ -113,6 +113,9 @@ func (s *Search) SearchShards(shards shard.Set, lists []query.KeyList, limit int
 	s.yieldCount = 0
 	keyCount := (&query.Scope{ViewerLists: lists}).CountKeys(s.plan)
 	for attempt := 0; attempt < maxAttempts && keyCount <= maxProvenKeys && s.openView(now); attempt++ {
+		if s.index != s.copy.collections.Load().indexes[s.plan.Collection] { // It was dropped since Begin, and the view may be of its successor.
+			break
+		}
 		coverage := s.view.coverage
 		coverage.Serving = storageapi.SelectReadable(&coverage, s.excludeStale).Intersect(shards)
 		coverage.Stale = coverage.Stale.Intersect(coverage.Serving)
