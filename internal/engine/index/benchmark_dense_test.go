@@ -123,8 +123,17 @@ func (n *benchmarkNode) listDenseFeedCases() []queryCase {
 		filter("few-views-some-likes", below("views", 100), atLeast("likes", 15)),
 		filter("older-than-week", below("created_at", n.Epoch.AddDate(0, 0, -7).UnixMicro())),
 	}
+	weigh := func(name, profile string, sumsBoosts bool) queryCase {
+		return queryCase{name, func(random *workload.Random) *nodeQuery {
+			page := n.drawPersonalised(random)
+			page.plan.Profile, page.plan.SumsBoosts = *n.collection.FindProfile(profile), sumsBoosts
+			return page
+		}}
+	}
+	cases = append(cases, weigh("weighted-sum", "hot", true), weigh("weighted-max", "hot", false))
 	if *hasRate {
 		cases = append(cases,
+			weigh("weighted-sum-rate", workload.LikeRateProfile.Name, true), weigh("weighted-max-rate", workload.LikeRateProfile.Name, false),
 			compose("for-you", workload.MixFavorites, nodeForYouLimit), compose("for-you-first-call", workload.MixFavorites, workload.FeedLimit),
 			compose("for-you-topics", workload.MixEachTopic, nodeForYouLimit), compose("for-you-topics-first-call", workload.MixEachTopic, workload.FeedLimit),
 			compose("for-you-topics-refetch", workload.MixEachTopic, 2*workload.FeedLimit))
