@@ -10,6 +10,8 @@ import (
 
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/model/weights"
 )
 
 // These tests need a segment that is large enough for text signatures, long chunks and several windows.
@@ -110,6 +112,44 @@ func TestSummedBoostsOfALargeSegmentEqualBruteForceAndReadFewRows(t *testing.T) 
 	}
 	if hits.Candidates > pageCount*maxMeanRows {
 		t.Errorf("a page read %d rows on average, expected at most %d", hits.Candidates/pageCount, maxMeanRows)
+	}
+}
+
+// drawWeightedPage returns a page with up to 100 weighted topics, whose best are rare, so that it ends far down the ranking.
+func (g *generator) drawWeightedPage() (*query.Plan, *query.Scope) {
+	plan, scope := g.drawSummedPage()
+	plan.SumsBoosts, plan.Sources = g.IntN(2) == 0, plan.Sources[:pick(g.Rand, 2, 3)]
+	if plan.Sources[len(plan.Sources)-1].Operator == query.OperatorAll {
+		plan.Sources[len(plan.Sources)-1].Boost = pick(g.Rand, -8.0, 0, 0.5)
+	}
+	maxDislike := 0.0
+	if plan.SumsBoosts {
+		maxDislike = 0.2
+	}
+	var entries []weights.Entry[float64]
+	for _, topic := range g.Perm(400)[:pick(g.Rand, 5, 40, 100)] {
+		entries = append(entries, weights.Entry[float64]{Key: fmt.Append(nil, "w", topic), Value: (g.Float64() - maxDislike) * float64(1+topic)})
+	}
+	list := weights.AppendNumberList(nil, &shard.Hasher{Secret: testSecret, ShardCount: g.shardCount}, entries)
+	plan.Sources[1].Keys, plan.Sources[1].IsWeighted, plan.Sources[1].Boost = list, true, pick(g.Rand, 3.0, 12)
+	return plan, scope
+}
+
+func TestWeightedSourcesOfALargeSegmentEqualBruteForceAndReadFewRows(t *testing.T) {
+	t.Parallel()
+	const pageCount, maxMeanRows = 60, 150
+	g, hits := newLargeSegment(t), new(query.Hits)
+	for range pageCount {
+		plan, scope := g.drawWeightedPage()
+		// A filter with many values has no head, which would hold most of these pages.
+		plan.Filters = append(plan.Filters, g.newInCondition("language", "k0", "k1", "k2", "k3", "k4"))
+		g.checkComposedSearch(plan, scope)
+		if err := g.index.Search(plan, scope, hits); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if hits.Candidates > pageCount*maxMeanRows || hits.Candidates == 0 {
+		t.Errorf("a page read %d rows on average, expected 1 to %d", hits.Candidates/pageCount, maxMeanRows)
 	}
 }
 

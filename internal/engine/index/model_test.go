@@ -100,11 +100,20 @@ func (m *model) findSource(plan *query.Plan, scope *query.Scope, values []schema
 	}
 	slices.SortStableFunc(matched, func(a, b *query.Source) int { return cmp.Compare(b.Boost, a.Boost) })
 	for index, added := range matched {
-		if index == 0 || plan.SumsBoosts {
-			boost += added.Boost
+		if gain := m.computeGain(added, scope, values); index == 0 || plan.SumsBoosts {
+			boost += gain
+		} else {
+			boost = max(boost, gain)
 		}
 	}
 	return matched[0], boost
+}
+
+func (m *model) computeGain(source *query.Source, scope *query.Scope, values []schema.Value) float64 {
+	if !source.IsWeighted {
+		return source.Boost
+	}
+	return query.SumWeights(scope.ResolveWeights(&source.Condition), m.listKeys(m.getValue(values, source.Field))).ComputeGain(source.Boost)
 }
 
 // match is a hit without its JSON, which render returns.

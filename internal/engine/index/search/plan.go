@@ -58,7 +58,7 @@ func (s *searcher) openSegment(plan *segmentPlan) {
 		s.planSkippedTerms(plan)
 	}
 	s.skipEarlierPages(plan)
-	plan.usesColumns = s.sources.hasColumns(&plan.segment.Columns)
+	plan.usesColumns = !s.hasWeights() && s.sources.hasColumns(&plan.segment.Columns) // Columns know no weights.
 	if plan.usesColumns {
 		s.queueTask(task{plan: plan, boost: s.sources.maxBoost}, plan.firstRank)
 	} else {
@@ -253,7 +253,7 @@ func (s *searcher) hasWastedPostingsCost(scanNanoseconds int) bool {
 // queueSources queues a cursor for each term of each source. Where the clauses leave so few ranks that
 // testing them is cheaper, a source is instead left to the cursor over all of those ranks.
 func (s *searcher) queueSources(plan *segmentPlan) {
-	if s.plan.SumsBoosts && s.queueSumScan(plan) {
+	if (s.plan.SumsBoosts || s.hasWeights()) && s.queueSumScan(plan) {
 		return
 	}
 	sources := s.sources.conditions

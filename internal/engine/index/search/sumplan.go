@@ -20,7 +20,7 @@ func (s *searcher) queueSumScan(plan *segmentPlan) bool {
 		return false
 	}
 	scan := s.sumScans.allocate()
-	scan.reset(s.matcher.testedBoost, s.sources.maxBoost, plan.postingBits)
+	scan.reset(s.computeConstantBoost(), s.sources.maxBoost, plan.postingBits)
 	if !s.planGroupRanks(scan, plan) {
 		return false
 	}
@@ -42,15 +42,37 @@ func (s *searcher) queueSumScan(plan *segmentPlan) bool {
 	return true
 }
 
-// planGroupRanks gives scan the ranks that match a source of the current group, unless all do. It returns false if posting lists cannot tell them.
+func (s *searcher) hasWeights() bool { return s.isComposed && s.matcher.hasWeights }
+
+// getAddedBoost returns what a source adds in a sumScan. Without summed boosts, the sum of the positive ones bounds the highest.
+func (s *searcher) getAddedBoost(position int) float64 {
+	if boost := s.getSource(position).Boost; boost > 0 || s.plan.SumsBoosts {
+		return boost
+	}
+	return 0
+}
+
+// computeConstantBoost returns the bound of the sources that have no posting lists.
+func (s *searcher) computeConstantBoost() float64 {
+	boost := s.matcher.testedBoost
+	for _, position := range s.matcher.testedPositions {
+		if source := s.getSource(position); source.Operator == query.OperatorAll {
+			boost += s.getAddedBoost(position) - source.Boost
+		}
+	}
+	return boost
+}
+
+// planGroupRanks gives scan the ranks that match a source of the current group, unless the sums bound the others as well. It returns false if posting lists cannot tell them.
 func (s *searcher) planGroupRanks(scan *sumScan, plan *segmentPlan) (isExact bool) {
-	if !math.IsInf(s.sources.catchAllBoost, -1) {
+	catchAllBoost := s.sources.catchAllBoost
+	if catchAllBoost >= 0 || (s.plan.SumsBoosts && !math.IsInf(catchAllBoost, -1)) {
 		return true
 	}
 	if slices.ContainsFunc(s.sources.conditions, func(source condition) bool { return !source.field.HasTerms() }) {
 		return false
 	}
-	scan.hasGroup = true
+	scan.hasGroup, scan.catchAllBoost = true, catchAllBoost
 	for index := range s.sources.conditions {
 		source := &s.sources.conditions[index]
 		for key, list := range s.findLists(plan, source) {
@@ -67,11 +89,13 @@ func (s *searcher) planGroupRanks(scan *sumScan, plan *segmentPlan) (isExact boo
 func (s *searcher) planAddends(scan *sumScan, plan *segmentPlan) {
 	m, positions := &s.matcher, s.current.positions
 	for index, position := range m.positions {
-		source, boost := &m.conditions[index], s.getSource(position).Boost
+		source, boost := &m.conditions[index], s.getAddedBoost(position)
 		switch {
 		case position < positions[0] || boost == 0 || source.operator == query.OperatorText:
 		case !source.field.HasTerms():
 			scan.minBoost += max(boost, 0)
+		case s.getSource(position).IsWeighted:
+			s.planWeights(scan, plan, source, s.getSource(position))
 		case position == positions[0] && len(positions) == 1: // Every rank of the group has it.
 			scan.minBoost += boost
 		case boost > 0 && source.hasDisjointLists():
@@ -86,6 +110,17 @@ func (s *searcher) planAddends(scan *sumScan, plan *segmentPlan) {
 	}
 }
 
+// planWeights adds the keys that have positive weights. Leaving out the others, and the clamp of their sum, only raises the bound.
+func (s *searcher) planWeights(scan *sumScan, plan *segmentPlan, resolved *condition, source *query.Source) {
+	weights := s.scope.ResolveWeights(&source.Condition)
+	for key, list := range s.findLists(plan, resolved) {
+		index, _ := resolved.keys.Search(key)
+		if gain := weights.GetWeight(index).ComputeGain(source.Boost); gain > 0 {
+			scan.addends.addList(addendList{List: list, key: key, boost: gain, field: source.Field}, s.getMaxValues(resolved.field))
+		}
+	}
+}
+
 // hasDisjointLists reports whether no entity has two of the condition's keys.
 func (c *condition) hasDisjointLists() bool {
 	return c.field.Type != schema.TypeKeywords || c.keys.Len() == 1
@@ -96,7 +131,7 @@ func (s *searcher) getMaxValues(field *entity.Field) int {
 	switch count := s.valueCounts[field.ID]; {
 	case field.Type != schema.TypeKeywords:
 		return 1
-	case count == math.MaxUint8:
+	case count == math.MaxUint8 || !s.plan.SumsBoosts: // Only a search with summed boosts reads the outliers.
 		return math.MaxInt32
 	default:
 		return max(int(count), 1)

@@ -35,9 +35,10 @@ const (
 type sumScan struct {
 	addends  addendSet
 	deferred []deferredSet
-	// group, if hasGroup is set, contains every rank that the scan must propose. It is deferred too.
-	group    groupRanks
-	hasGroup bool
+	// If hasGroup is set, a rank outside of group has at most catchAllBoost, which may be -Inf. That test is deferred too.
+	group         groupRanks
+	hasGroup      bool
+	catchAllBoost float64
 	// A sum of 0 stands for minBoost, each further unit adds unitBoost, and a saturated sum stands for maxBoost.
 	minBoost, unitBoost, maxBoost float64
 	deferredWeight                uint8
@@ -167,7 +168,7 @@ func (c *sumScan) readWindow(source *cursor, threshold float64, fullValues *full
 
 	c.addends.raiseMinSum(c.findMinSum(baseBound, threshold, window.assumedWeight))
 	nanoseconds = wordCount*sumsNanosecondsPerWord + c.selectByAddends(&window, source, scratch)
-	if c.hasGroup && c.group.cost.isCheaperThanRows(&window) {
+	if needsGroup := c.hasGroup && baseBound+c.catchAllBoost < max(threshold, -math.MaxFloat64); needsGroup && c.group.cost.isCheaperThanRows(&window) {
 		c.group.keepMembers(&window, func(valueKey uint64) (uint8, bool) {
 			minScore := fullValues.findMinScore(valueKey)
 			if minScore <= threshold {
