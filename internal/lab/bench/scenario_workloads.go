@@ -71,6 +71,9 @@ func listQueryScenarios() []scenario {
 			*query = workload.NewLookupQuery([]uint32{s.workload.DrawPopularItem(random, time.Now())})
 			query.Kind = workload.QueryEntity
 		})),
+		newQueryScenario("weights", "a feed by the viewer's 40 weights and follows, summed", prepareWeightedFeeds(workload.InterestCount)),
+		newQueryScenario("weights-100", "the same by the 100 largest of 120 weights", prepareWeightedFeeds(workload.ManyInterestCount)),
+		newSwipeScenario(),
 		newScenario("viral-upload", "the standard workload, and every 5 s an upload that becomes a most viewed item", (*session).buildViralUploadPhases).withSweepSupport(),
 		newScenario("trends", "the standard queries, with writes that replace the top items every 3 s", (*session).buildTrendPhases).withSweepSupport(),
 		newQueryScenario("retention-search", "unproven-search in a collection that has a retention", prepareRetentionSearches),

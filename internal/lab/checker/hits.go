@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/lab/workload"
 )
@@ -254,6 +255,10 @@ func (c *hitCheck) isBoostPossible(hit *Hit, facts *itemFacts, boost float64, fi
 	mayFollow, mustFollow := c.getFollowState(hit.Creator)
 	if c.query.Mix != workload.MixNone {
 		return c.isSourcePossible(hit, boost, itemVersions{first, last, mayFollow, mustFollow})
+	}
+	if c.query.Weights != nil {
+		boosts := c.history.listPersonalisedBoosts(c.weights, hit.Item, itemVersions{first, last, mayFollow, mustFollow})
+		return slices.ContainsFunc(slices.Collect(boosts), func(expected float64) bool { return isNear(boost, expected) })
 	}
 	if isNear(boost, workload.FollowBoost) {
 		return mayFollow

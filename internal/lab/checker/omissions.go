@@ -55,6 +55,8 @@ func (h *History) NewSample(query *workload.Query, answer *Answer) *Sample {
 		sample.setPersonalisedBounds(answer)
 	case query.Mix != workload.MixNone:
 		sample.answer.Hits, sample.minBaseScore = slices.Clone(answer.Hits), sample.minBaseScore-maxSummedBoost
+	case query.Weights != nil:
+		sample.minBaseScore -= workload.FollowBoost + workload.InterestBoost
 	case query.Kind == workload.QueryFeed:
 		sample.minBaseScore -= workload.FollowBoost
 	}
@@ -182,6 +184,9 @@ func (s *omissionScan) findLowestBoost(sample *Sample, state *itemState, candida
 		mayFollow, mustFollow := sample.lists.getFollowState(candidate.Creator)
 		if sample.Query.Mix != workload.MixNone {
 			return s.findLowestSummedBoost(sample, candidate, itemVersions{first, last, mayFollow, mustFollow})
+		}
+		if weights := getAppliedWeights(&sample.Query, &sample.answer); sample.Query.Weights != nil {
+			return slices.Min(slices.Collect(s.listPersonalisedBoosts(weights, candidate.Item, itemVersions{first, last, mayFollow, mustFollow}))), true
 		}
 		mustFollow = mustFollow && !sample.Query.IgnoresFollows
 		for revision := first; revision <= last && !mustFollow; revision++ {

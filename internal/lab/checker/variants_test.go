@@ -27,6 +27,7 @@ func TestChecksOffStandardQueries(t *testing.T) {
 		{"hashtag", workload.Query{Kind: workload.QueryHashtag, Limit: 30}, func(q *workload.Query) { q.Hashtag++ }, "filters"},
 		{"country", filtered, func(q *workload.Query) { q.Audience.Country++ }, "filters"},
 		{"age rating", filtered, func(q *workload.Query) { q.Audience.AgeRating = 13 }, "filters"},
+		{"weights", f.NewWeightedQuery(0, workload.ManyInterestCount), func(q *workload.Query) { q.Weights = f.InterestWeights(0) }, "implies boost"},
 		{"catch-all source of rare topics", f.NewRareTopicsQuery(0), func(q *workload.Query) { q.CatchAllPenalty = 0 }, "implies boost"},
 		{"follows with rare topics", f.NewRareTopicsQuery(0), func(q *workload.Query) { q.IgnoresFollows = false }, "implies boost"},
 	}

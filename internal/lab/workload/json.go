@@ -86,6 +86,8 @@ func (w *Workload) AppendOpJSON(buffer []byte, op *Op) []byte {
 		buffer = appendIDMember(buffer, "seen", ItemPrefix, op.Lists.Seen...)
 	case OpSetInterests:
 		buffer = w.appendInterests(buffer, op.Entity)
+	case OpSwipe:
+		buffer = appendSwipe(buffer, op.Element)
 	case OpImportSeen:
 		buffer = appendIDMember(append(buffer, `"add":{`...), "seen", ItemPrefix, op.Lists.Seen...)
 	}
@@ -193,6 +195,9 @@ func closeSource(buffer []byte, boost float64) []byte {
 func appendSources(buffer []byte, query *Query) []byte {
 	if query.Mix != MixNone {
 		return appendComposition(buffer, query)
+	}
+	if query.Weights != nil {
+		return appendWeightedSources(buffer, query.Weights)
 	}
 	buffer = append(buffer, `"sources":[`...)
 	for position, topic := range query.Topics.Values() {

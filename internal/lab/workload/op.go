@@ -53,6 +53,8 @@ const (
 	OpImportSeen
 	// OpSetInterests stores a viewer's InterestWeights.
 	OpSetInterests
+	// OpSwipe adds to three keys of those, from the one numbered Element.
+	OpSwipe
 )
 
 // IsIncrement reports whether the kind increments a counter.

@@ -26,15 +26,24 @@ var ExploredPositions = [...]int{4, 14}
 
 // InterestWeights is the weights field of a viewer.
 type InterestWeights struct {
-	Topics [InterestCount]uint16
-	Values [InterestCount]float64
+	Field  string
+	Topics []uint16
+	Values []float64
 }
 
 // InterestWeights returns a viewer's weights: the boosts of its standard feed, and weaker ones, a quarter of which are dislikes.
 func (w *Workload) InterestWeights(viewer uint32) *InterestWeights {
-	interests, random, weights := w.Interests(viewer), w.deriveRandom(purposeInterestWeights, uint64(viewer)), new(InterestWeights)
-	copy(weights.Values[:], interests.Boosts[:])
-	for count := copy(weights.Topics[:], interests.Topics.Values()); count < InterestCount; {
+	return w.drawInterestWeights(viewer, InterestCount)
+}
+
+func (w *Workload) drawInterestWeights(viewer uint32, weightCount int) *InterestWeights {
+	interests, random := w.Interests(viewer), w.deriveRandom(purposeInterestWeights, uint64(viewer))
+	weights := &InterestWeights{interestsField, make([]uint16, weightCount), make([]float64, weightCount)}
+	if weightCount == ManyInterestCount {
+		weights.Field = manyInterestsField
+	}
+	copy(weights.Values, interests.Boosts[:])
+	for count := copy(weights.Topics, interests.Topics.Values()); count < weightCount; {
 		if topic := uint16(w.topics.drawRank(&random)); !slices.Contains(weights.Topics[:count], topic) {
 			weights.Topics[count], weights.Values[count] = topic, float64(1+random.Uint32N(8))/8
 			if random.Uint32N(4) == 0 {
@@ -65,10 +74,12 @@ func ComputeRerankTerm(counters Counters) float64 {
 // GetExploreStartMs returns the creation time from which items are explored.
 func (w *Workload) GetExploreStartMs() int64 { return w.epochMs - dayMs }
 
-// BuildPersonalisedViewerSchema returns ViewerSchema with the field that OpSetInterests writes.
+// BuildPersonalisedViewerSchema returns ViewerSchema with the fields that OpSetInterests writes.
 func BuildPersonalisedViewerSchema() api.Schema {
 	schema := ViewerSchema()
-	schema.Fields["interests"] = api.Field{Type: "weights", HalfLife: "72h"}
+	for _, name := range []string{interestsField, manyInterestsField} {
+		schema.Fields[name] = api.Field{Type: "weights", HalfLife: "72h"}
+	}
 	return schema
 }
 
@@ -81,13 +92,16 @@ func (w *Workload) NewPersonalisedQuery(viewer uint32) Query {
 
 // appendInterests appends an unclosed "initial" object.
 func (w *Workload) appendInterests(buffer []byte, viewer uint32) []byte {
-	weights := w.InterestWeights(viewer)
-	buffer = append(buffer, `"initial":{"interests":{"value":{`...)
-	for position, topic := range weights.Topics {
-		buffer = append(AppendTopic(append(buffer, '"'), topic), `":`...)
-		buffer = append(strconv.AppendFloat(buffer, weights.Values[position], 'f', -1, 64), ',')
+	buffer = append(buffer, `"initial":{`...)
+	for _, weights := range []*InterestWeights{w.InterestWeights(viewer), w.drawInterestWeights(viewer, ManyInterestCount)} {
+		buffer = appendStrings(buffer, `"`, weights.Field, `":{"value":{`)
+		for position, topic := range weights.Topics {
+			buffer = append(AppendTopic(append(buffer, '"'), topic), `":`...)
+			buffer = append(strconv.AppendFloat(buffer, weights.Values[position], 'f', -1, 64), ',')
+		}
+		buffer = append(closeList(buffer, '}'), `},`...)
 	}
-	return append(closeList(buffer, '}'), '}')
+	return buffer
 }
 
 var personalisedMembers = fmt.Sprintf(`"boost_mode":"sum","sources":[{"field":"creator","in_viewer":"follows","boost":%d},`+

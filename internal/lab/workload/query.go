@@ -52,7 +52,7 @@ type Query struct {
 	Creator        uint32
 	Hashtag        uint16
 	Mix            Mix              // Of a QueryFeed.
-	Weights        *InterestWeights // Of the viewer of a QueryPersonalised.
+	Weights        *InterestWeights // Of the viewer of a QueryPersonalised. In a QueryFeed, they replace the boosts of the topics.
 	Restrictions
 	// Profile is nil for the profile "hot".
 	Profile *Profile

@@ -151,6 +151,12 @@ func (m *Model) buildHit(query *workload.Query, index uint32, stored *item) chec
 		if query.Mix != workload.MixNone {
 			hit.Source, boost = query.FindSource(boost == workload.FollowBoost, topics.Values())
 		}
+		if isFollowed := boost == workload.FollowBoost; query.Weights != nil {
+			boost = query.Weights.ComputeGain(topics.Values())
+			if isFollowed {
+				boost += workload.FollowBoost
+			}
+		}
 		hit.Score += boost
 	}
 	return hit

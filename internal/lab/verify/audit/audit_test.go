@@ -42,6 +42,16 @@ var testCases = []struct {
 		f.addGenerationQuery(false, visiblePost)
 		f.addGenerationQuery(true, visiblePost, deletedPost)
 	}},
+	{"weights and their page are right", noViolation, func(f *fixture) {
+		f.addWeightsOps().addWeightsRead(map[string]float64{"b": 2, "c": 1})
+		f.addWeightedQuery(api.Hit{ID: "i1", Score: 2}, api.Hit{ID: "i2", Score: 1})
+	}},
+	{"a resend undoes a set of weights", Weights, func(f *fixture) { f.addWeightsOps().addWeightsRead(map[string]float64{"a": 1, "b": 2, "c": 1}) }},
+	{"an increment of weights counts twice", Weights, func(f *fixture) { f.addWeightsOps().addWeightsRead(map[string]float64{"b": 2, "c": 2}) }},
+	{"a sum of weights is not clamped", Ranking, func(f *fixture) {
+		f.addWeightsOps().addWeightedQuery(api.Hit{ID: "i1", Score: 3}, api.Hit{ID: "i2", Score: 1})
+	}},
+	{"a weighted page lacks a hit", Ranking, func(f *fixture) { f.addWeightsOps().addWeightedQuery(api.Hit{ID: "i1", Score: 2}) }},
 	{"the cutoff moves back", Retention, func(f *fixture) {
 		f.addGeneration().addGenerationQuery(false, visiblePost, newPost("g1-c", 2*history.InitialMaxAge, false))
 	}},

@@ -28,6 +28,7 @@ const (
 	MissingHits        Check = "missing_hits"
 	AnswerFormat       Check = "answer_format"
 	Ranking            Check = "ranking"
+	Weights            Check = "weights"
 	Agreement          Check = "agreement"
 	SchemaFork         Check = "schema_fork"
 	SchemaRefusal      Check = "schema_refusal"
@@ -51,7 +52,7 @@ const (
 // SafetyChecks and TimingChecks together list every Check.
 var (
 	SafetyChecks = []Check{Durability, Freshness, LagBound, ExactlyOnce, RefusedOps, RefusalCause, Atomicity, WriteOrder, Deletion,
-		Expiry, Retention, CollectionDeletion, MissingHits, AnswerFormat, Ranking, Agreement, SchemaFork, SchemaRefusal, Recovery}
+		Expiry, Retention, CollectionDeletion, MissingHits, AnswerFormat, Ranking, Weights, Agreement, SchemaFork, SchemaRefusal, Recovery}
 	TimingChecks = []Check{Deadline, FalseMissing, FalseStale, CatchUp, WriteAvailability, ReadYourWrites, ConvergenceTime,
 		SchemaRefusalTime, SchemaVisibility, OutdatedProfile}
 )

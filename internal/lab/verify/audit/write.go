@@ -65,10 +65,13 @@ type attempt struct {
 	isEventual   bool
 }
 
+func (a *auditor) computeShard(id string) int {
+	return int(xxhash.Sum64String(id) % uint64(a.ShardCount))
+}
+
 func (a *auditor) getEntity(id string) *entity {
 	if a.entities[id] == nil {
-		shard := int(xxhash.Sum64String(id) % uint64(a.ShardCount))
-		a.entities[id] = &entity{id: id, shard: shard, finalStates: map[string]string{}}
+		a.entities[id] = &entity{id: id, shard: a.computeShard(id), finalStates: map[string]string{}}
 	}
 	return a.entities[id]
 }

@@ -83,6 +83,11 @@ func (c *Clients) RecordFinalState(ctx context.Context) error {
 			readEverywhere(func(target router) bool { return c.sendQuery(ctx, target, newGroupQuery(number, longDeadlineMS), true) })
 		}
 	}
+	for number := range c.weights.addViewers(0) {
+		readEverywhere(func(target router) bool {
+			return c.getWeights(ctx, target, number) && c.readWeightedPage(ctx, target, number, 3)
+		})
+	}
 	for number := int64(0); number <= c.schemaChangeCount.Load(); number += changesPerCollection {
 		readEverywhere(func(target router) bool {
 			_, isKnown := c.getSchema(ctx, target, c.getSchemaCollection(number), true)

@@ -65,9 +65,12 @@ func (c *Clients) sendQuery(ctx context.Context, target router, request api.Quer
 
 // getEntity reports whether an answer arrived that is not degraded.
 func (c *Clients) getEntity(ctx context.Context, target router, number, deadlineMS int, isFinal bool) bool {
+	return c.readEntity(ctx, target, history.Exchange{Kind: history.KindGetEntity, Final: isFinal}, c.collection, formatEntityID(number), deadlineMS)
+}
+
+func (c *Clients) readEntity(ctx context.Context, target router, exchange history.Exchange, collection, id string, deadlineMS int) bool {
 	var response api.EntityResponse
-	exchange := history.Exchange{Kind: history.KindGetEntity, Method: http.MethodGet, Final: isFinal,
-		Path: collectionsPath + c.collection + "/entities/" + formatEntityID(number), Query: history.FormatDeadline(deadlineMS)}
+	exchange.Method, exchange.Path, exchange.Query = http.MethodGet, collectionsPath+collection+"/entities/"+id, history.FormatDeadline(deadlineMS)
 	err := c.call(ctx, target, exchange, nil, &response)
 	return (err == nil || response.Error != nil && response.Error.Code == api.CodeEntityNotFound) && !response.Degraded
 }

@@ -47,6 +47,7 @@ type Clients struct {
 	collection string
 	entities   *entityPool
 	resends    resendQueue
+	weights    weightsPool
 	// writeGate is held for reading during each write, and for writing while writes are paused.
 	writeGate         sync.RWMutex
 	schemaChangeCount atomic.Int64
@@ -69,6 +70,9 @@ func NewClients(ctx context.Context, connection *Connection, recorder *history.R
 		if err != nil {
 			return nil, fmt.Errorf("create collection %s: %w", collection, err)
 		}
+	}
+	if err := c.createWeightedItems(ctx); err != nil {
+		return nil, fmt.Errorf("create collection %s: %w", c.getWeightsCollection(), err)
 	}
 	return c, nil
 }
@@ -105,6 +109,8 @@ func (c *Clients) Start(ctx context.Context) (stop func()) {
 	startClients(1, burstInterval, c.writeEventualBurst)
 	startClients(1, 4*readInterval, c.scrollRerankedPages)
 	startClients(1, 4*readInterval, c.scrollExploredPages)
+	startClients(1, weightsInterval, c.writeWeights)
+	startClients(1, 3*readInterval, c.exerciseWeights)
 	return func() {
 		cancel()
 		clients.Wait()
