@@ -44,14 +44,14 @@ var testCases = []struct {
 	}},
 	{"weights and their page are right", noViolation, func(f *fixture) {
 		f.addWeightsOps().addWeightsRead(map[string]float64{"b": 2, "c": 1})
-		f.addWeightedQuery(api.Hit{ID: "i1", Score: 2}, api.Hit{ID: "i2", Score: 1})
+		f.addWeightedPage(api.Hit{ID: "i1", Score: 2}, api.Hit{ID: "i2", Score: 1})
 	}},
 	{"a resend undoes a set of weights", Weights, func(f *fixture) { f.addWeightsOps().addWeightsRead(map[string]float64{"a": 1, "b": 2, "c": 1}) }},
 	{"an increment of weights counts twice", Weights, func(f *fixture) { f.addWeightsOps().addWeightsRead(map[string]float64{"b": 2, "c": 2}) }},
 	{"a sum of weights is not clamped", Ranking, func(f *fixture) {
-		f.addWeightsOps().addWeightedQuery(api.Hit{ID: "i1", Score: 3}, api.Hit{ID: "i2", Score: 1})
+		f.addWeightsOps().addWeightedPage(api.Hit{ID: "i1", Score: 3}, api.Hit{ID: "i2", Score: 1})
 	}},
-	{"a weighted page lacks a hit", Ranking, func(f *fixture) { f.addWeightsOps().addWeightedQuery(api.Hit{ID: "i1", Score: 2}) }},
+	{"a weighted page lacks a hit", Ranking, func(f *fixture) { f.addWeightsOps().addWeightedPage(api.Hit{ID: "i1", Score: 2}) }},
 	{"the cutoff moves back", Retention, func(f *fixture) {
 		f.addGeneration().addGenerationQuery(false, visiblePost, newPost("g1-c", 2*history.InitialMaxAge, false))
 	}},

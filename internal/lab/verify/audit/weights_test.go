@@ -27,7 +27,7 @@ func (f *fixture) addWeightsRead(weights map[string]float64) {
 	f.addExchange(history.KindGetWeights, nil, http.StatusOK, response).Exchange.Path = "/entities/u"
 }
 
-func (f *fixture) addWeightedQuery(hits ...api.Hit) {
+func (f *fixture) addWeightedPage(hits ...api.Hit) {
 	request := api.QueryRequest{Limit: 2, Viewer: &api.Viewer{ID: "u"}, Sources: []api.Source{{Boost: 2}}}
 	f.addExchange(history.KindQueryWeights, request, http.StatusOK, api.QueryResponse{Hits: hits})
 }
