@@ -155,7 +155,7 @@ func (h HashedSet) SummarizeForQueries(buffer []byte, ttl time.Duration, asOf in
 			return Summary{}, false
 		}
 	}
-	summary := Summary{list[:8*keyCount], UnboundedInterval(), computeTickStart(lastAdd + 1), computeTickStart(lastRemove + 1)}
+	summary := Summary{list[:8*keyCount], UnboundedInterval(), computeTickStart(lastAdd + 1), computeTickStart(lastRemove + 1), nil}
 	if keyCount > 0 {
 		summary.Validity.End = computeExpiry(computeTickStart(firstPresent), ttl)
 	}

@@ -18,9 +18,10 @@ type Summary struct {
 	Validity Interval      // No element expires within it.
 	// LastAdd and LastRemove have the highest Timestamp of the set's adds and removes.
 	LastAdd, LastRemove hlc.Timestamp
+	Weights             *WeightsState // Only a weights field may have one.
 }
 
-// Clone returns a copy that shares no memory with s.
+// Clone returns a copy that does not share the memory of Keys.
 func (s Summary) Clone() Summary {
 	s.Keys = append(query.KeyList(nil), s.Keys...)
 	return s
@@ -72,5 +73,5 @@ func (s Set) SummarizeField(hasher *shard.Hasher, buffer []byte, field *schema.F
 	reader := AcquireWeightsReader()
 	defer reader.Release()
 	entries, err := reader.ReadMap(s, field.HalfLife)
-	return Summary{Keys: weights.AppendAmountList(buffer[:0], hasher, entries), Validity: UnboundedInterval()}, err
+	return Summary{Keys: weights.AppendAmountList(buffer[:0], hasher, entries), Validity: UnboundedInterval(), Weights: reader.newWeightsState(hasher, entries)}, err
 }

@@ -123,16 +123,7 @@ func (l *listLoad) readSummaries(memory *[]byte, now int64) error {
 	}
 	*memory = (*memory)[:0]
 	if l.hasHashedSets && l.shard.store.setSizes.getSize(crdt.ComputeSeededHash(l.target.key)) == 0 {
-		err = scan.visitHashedSets(l.shard.id, &l.target, func(field schema.FieldID, set crdt.HashedSet) bool {
-			if l.target.Fields[field].Type == schema.TypeWeights {
-				return false
-			}
-			summary, isDecided := set.SummarizeForQueries((*memory)[len(*memory):], l.target.Fields[field].TTL, now)
-			if isDecided {
-				l.recordSummary(memory, field, summary)
-			}
-			return isDecided
-		})
+		err = l.readHashedSets(scan, memory, now)
 	}
 	if err != nil || len(scan.fields) == 0 {
 		err = errors.Join(err, scan.iterator.Close())
@@ -148,6 +139,30 @@ func (l *listLoad) readSummaries(memory *[]byte, now int64) error {
 	if err == nil {
 		l.fillCache()
 	}
+	return err
+}
+
+// readHashedSets leaves in scan the fields whose records must be read, such as all weights.
+func (l *listLoad) readHashedSets(scan *setScan, memory *[]byte, now int64) (err error) {
+	var weightsFields []schema.FieldID
+	scan.fields = nil
+	for _, field := range l.fields {
+		if l.target.Fields[field].Type == schema.TypeWeights {
+			weightsFields = append(weightsFields, field)
+		} else {
+			scan.fields = append(scan.fields, field)
+		}
+	}
+	if len(scan.fields) > 0 {
+		err = scan.visitHashedSets(l.shard.id, &l.target, func(field schema.FieldID, set crdt.HashedSet) bool {
+			summary, isDecided := set.SummarizeForQueries((*memory)[len(*memory):], l.target.Fields[field].TTL, now)
+			if isDecided {
+				l.recordSummary(memory, field, summary)
+			}
+			return isDecided
+		})
+	}
+	scan.fields = append(scan.fields, weightsFields...)
 	return err
 }
 

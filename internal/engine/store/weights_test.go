@@ -79,6 +79,11 @@ func (h *harness) compareWeights() error {
 			return fmt.Errorf("shard %d has another digest than its reference (error %v)", id, err)
 		}
 	}
+	return h.compareWeightsLists()
+}
+
+func (h *harness) compareWeightsLists() error {
+	catalog := h.options.Catalog
 	for number := range 4 {
 		id := crdttest.FormatID(number)
 		set := h.reference[shard.ForEntity(id, testShardCount)].Set(0, id, interestsField)
@@ -162,11 +167,45 @@ func TestFullWeightsTakeOnlyASet(t *testing.T) {
 	}
 }
 
-// BenchmarkReadWeights is a viewer's lookup after a swipe, which misses the list cache.
+// TestCachedWeightsFollowIncrements has maps of which the cache keeps all keys, and only the largest.
+func TestCachedWeightsFollowIncrements(t *testing.T) {
+	for _, keyCount := range []int{20, 150, 500} {
+		h := newWeightsHarness(t, 1, 10*time.Second, Options{})
+		var previous *operation.Op
+		const stepCount = 1000
+		for step := range stepCount {
+			h.Now = h.Now.Add(400 * time.Millisecond)
+			var keys []string
+			for _, number := range h.Random.Perm(keyCount)[:10] {
+				keys = append(keys, fmt.Sprint(number))
+			}
+			op := h.newWeightsOp(0, weights.KindIncrement, keys...)
+			switch {
+			case step%400 == 399:
+				op = h.newWeightsOp(0, weights.KindSet, keys...)
+			case step%150 == 149:
+				op = previous
+			}
+			previous = op
+			assertion.RequireNoError(t, h.store.Apply(h.appendToLog(h.LogOp(h.Random.IntN(3), op))))
+			if err := h.compareWeightsLists(); err != nil {
+				t.Fatalf("%d keys, step %d: %v", keyCount, step, err)
+			}
+			if step%20 == 19 {
+				h.reference[shard.ForEntity(op.ID, testShardCount)].Reclaim(h.options.Catalog, h.Now.Add(-crdttest.MaxAge)) // That keeps the test quick.
+			}
+		}
+		if hitCount := h.store.lists.Statistics().HitCount; hitCount < 0.9*stepCount {
+			t.Errorf("%d keys: %d of %d lookups hit the cache, expected 90%%", keyCount, hitCount, stepCount)
+		}
+	}
+}
+
+// BenchmarkReadWeights is a viewer's lookup that misses the list cache, and a swipe with a lookup that does not.
 func BenchmarkReadWeights(b *testing.B) {
 	for _, size := range []struct{ keyCount, swipeCount int }{{40, 0}, {100, 0}, {100, 300}, {100, 3000}, {100_000, 300}} {
 		b.Run(fmt.Sprintf("keys=%d/swipes=%d", size.keyCount, size.swipeCount), func(b *testing.B) {
-			h := newWeightsHarness(b, 1, 72*time.Hour, Options{})
+			h := newWeightsHarness(b, 1, 72*time.Hour, Options{ListCacheBytes: 512 << 20})
 			var keys []string
 			for index := range size.keyCount {
 				keys = append(keys, fmt.Sprint("topic", index))
@@ -178,10 +217,19 @@ func BenchmarkReadWeights(b *testing.B) {
 			}
 			h.runCheckpoint()
 			id, lists := crdttest.FormatID(0), []query.KeyList(nil)
-			for b.Loop() {
-				h.store.lists.Remove(crdt.ComputeSeededHash(crdt.AppendKey(nil, 0, id)))
-				lists, _ = h.store.ReadLists(0, id, []schema.FieldID{interestsField}, lists[:0], func() {})
-			}
+			b.Run("miss", func(b *testing.B) {
+				for b.Loop() {
+					h.store.lists.Remove(crdt.ComputeSeededHash(crdt.AppendKey(nil, 0, id)))
+					lists, _ = h.store.ReadLists(0, id, []schema.FieldID{interestsField}, lists[:0], func() {})
+				}
+			})
+			b.Run("swipe", func(b *testing.B) {
+				for b.Loop() {
+					entry := h.LogOp(0, h.newWeightsOp(0, weights.KindIncrement, keys[h.Random.IntN(len(keys)-3):][:3]...))
+					assertion.RequireNoError(b, h.store.Apply([]stream.Entry{entry}))
+					lists, _ = h.store.ReadLists(0, id, []schema.FieldID{interestsField}, lists[:0], func() {})
+				}
+			})
 		})
 	}
 }

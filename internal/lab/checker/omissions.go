@@ -56,7 +56,7 @@ func (h *History) NewSample(query *workload.Query, answer *Answer) *Sample {
 	case query.Mix != workload.MixNone:
 		sample.answer.Hits, sample.minBaseScore = slices.Clone(answer.Hits), sample.minBaseScore-maxSummedBoost
 	case query.Weights != nil:
-		sample.minBaseScore -= workload.FollowBoost + workload.InterestBoost
+		sample.answer.ViewerMissing, sample.minBaseScore = answer.ViewerMissing, sample.minBaseScore-workload.FollowBoost-workload.InterestBoost
 	case query.Kind == workload.QueryFeed:
 		sample.minBaseScore -= workload.FollowBoost
 	}

@@ -48,12 +48,12 @@ func (l List) GetWeight(index int) Weight {
 	return Weight(binary.LittleEndian.Uint64(l[8*(l.Len()+index):]))
 }
 
-// AppendNumberList appends the List of a map from a request. It overwrites entries.
+// AppendNumberList appends the List of a map from a request. It reorders entries.
 func AppendNumberList(buffer []byte, hasher *shard.Hasher, entries []Entry[float64]) []byte {
 	return appendList(buffer, hasher, entries, func(value, largest float64) float64 { return value / largest })
 }
 
-// AppendAmountList appends the List of a stored map. It overwrites entries.
+// AppendAmountList appends the List of a stored map. It reorders entries.
 func AppendAmountList(buffer []byte, hasher *shard.Hasher, entries []Entry[decay.Amount]) []byte {
 	return appendList(buffer, hasher, entries, decay.Amount.Divide)
 }
@@ -63,7 +63,7 @@ func appendList[T float64 | decay.Amount](buffer []byte, hasher *shard.Hasher, e
 		key    uint64
 		weight Weight
 	}
-	entries = selectLargest(entries)
+	entries = SelectLargest(entries, api.MaxSourceWeights)
 	var largest T
 	for _, entry := range entries {
 		largest = max(largest, entry.Value, -entry.Value)
@@ -82,30 +82,30 @@ func appendList[T float64 | decay.Amount](buffer []byte, hasher *shard.Hasher, e
 	return buffer
 }
 
-// compareEntries orders by descending magnitude, and then by key.
-func compareEntries[T float64 | decay.Amount](a, b Entry[T]) int {
+// Compare orders by descending magnitude, and then by key.
+func Compare[T float64 | decay.Amount](a, b Entry[T]) int {
 	if order := cmp.Compare(max(b.Value, -b.Value), max(a.Value, -a.Value)); order != 0 {
 		return order
 	}
 	return bytes.Compare(a.Key, b.Key)
 }
 
-// selectLargest returns, in the memory of entries and in any order, the first api.MaxSourceWeights nonzero ones by compareEntries.
-func selectLargest[T float64 | decay.Amount](entries []Entry[T]) []Entry[T] {
-	const limit = api.MaxSourceWeights
+// SelectLargest returns, in any order, the first limit nonzero entries by Compare. It moves them to the start of entries.
+func SelectLargest[T float64 | decay.Amount](entries []Entry[T], limit int) []Entry[T] {
 	selected := entries[:0]
 	var cutoff Entry[T] // Zero, or an entry that limit-1 others precede.
-	for _, entry := range entries {
-		if compareEntries(entry, cutoff) >= 0 {
+	for index, entry := range entries {
+		if Compare(entry, cutoff) >= 0 {
 			continue
 		}
+		entries[index] = entries[len(selected)]
 		if selected = append(selected, entry); len(selected) == 2*limit {
-			slices.SortFunc(selected, compareEntries)
+			slices.SortFunc(selected, Compare)
 			selected, cutoff = selected[:limit], selected[limit-1]
 		}
 	}
 	if len(selected) > limit {
-		slices.SortFunc(selected, compareEntries)
+		slices.SortFunc(selected, Compare)
 	}
 	return selected[:min(len(selected), limit)]
 }

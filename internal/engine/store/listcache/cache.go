@@ -30,6 +30,8 @@ type stripe struct {
 	builder             builder
 	changes             []change // The memory in which an entry's changes exceed its capacity.
 	hitCount, missCount uint64
+	weights             weightsStates
+	weightsList         []byte // The memory of refreshWeights.
 }
 
 // Statistics describes the use of a Cache.
@@ -93,7 +95,12 @@ func (c *Cache) Lookup(entity crdt.SeededHash, fields []schema.FieldID, now int6
 			found = s.mergeChanges(found, found.getChanges())
 		}
 	}
-	if found == nil || !found.hasValidLists(fields, now) {
+	isValid := found != nil && found.hasValidLists(fields, now)
+	if !isValid && len(s.weights.byEntity) > 0 {
+		found = s.refreshWeights(entity, fields, now)
+		isValid = found != nil && found.hasValidLists(fields, now)
+	}
+	if !isValid {
 		s.missCount++
 		return lists, false
 	}
@@ -127,6 +134,17 @@ type Set struct {
 func (c *Cache) Insert(id shard.ID, entity crdt.SeededHash, sets []Set, missedWrites []Write) {
 	s := c.lockStripe(entity[0])
 	defer s.mutex.Unlock()
+	for _, set := range sets {
+		if set.Weights != nil {
+			s.insertState(entity, weightsState{set.Weights, id, set.Field})
+		}
+	}
+	s.updateStates(entity, missedWrites)
+	s.applyWrites(s.insertLists(id, entity, sets), missedWrites)
+}
+
+// insertLists returns the result of storeEntry.
+func (s *stripe) insertLists(id shard.ID, entity crdt.SeededHash, sets []Set) *entry {
 	previous := s.findEntry(entity)
 	var changes []change
 	if previous != nil {
@@ -142,7 +160,7 @@ func (c *Cache) Insert(id shard.ID, entity crdt.SeededHash, sets []Set, missedWr
 		added := list{field: set.Field, validity: set.Validity, adds: timestampBound{older: set.LastAdd}, removes: timestampBound{older: set.LastRemove}}
 		s.builder.addList(added, set.Keys, nil)
 	}
-	s.applyWrites(s.storeEntry(id, entity, previous), missedWrites)
+	return s.storeEntry(id, entity, previous)
 }
 
 // HasCapacity reports whether lists of entity are unlikely to evict others.
@@ -156,6 +174,7 @@ func (c *Cache) HasCapacity(entity crdt.SeededHash) bool {
 func (c *Cache) Update(entity crdt.SeededHash, writes []Write) {
 	s := c.lockStripe(entity[0])
 	defer s.mutex.Unlock()
+	s.updateStates(entity, writes)
 	s.applyWrites(s.findEntry(entity), writes)
 }
 
@@ -172,6 +191,7 @@ func (c *Cache) Prefetch(entity crdt.SeededHash) {
 func (c *Cache) Remove(entity crdt.SeededHash) {
 	s := c.lockStripe(entity[0])
 	defer s.mutex.Unlock()
+	s.weights.removeEntity(entity)
 	if found := s.findEntry(entity); found != nil {
 		s.freeEntry(found)
 	}
@@ -180,6 +200,7 @@ func (c *Cache) Remove(entity crdt.SeededHash) {
 // RemoveShard drops the lists of the entities of one shard.
 func (c *Cache) RemoveShard(id shard.ID) {
 	c.visitStripes(func(s *stripe) {
+		s.weights.removeShard(id)
 		for _, slot := range slices.Clone(s.directory.slots) {
 			if slot.block != 0 && s.getEntry(slot.getOffset()).shard == id {
 				s.freeEntry(s.getEntry(slot.getOffset()))
@@ -191,7 +212,7 @@ func (c *Cache) RemoveShard(id shard.ID) {
 // Statistics returns the totals over all stripes.
 func (c *Cache) Statistics() (total Statistics) {
 	c.visitStripes(func(s *stripe) {
-		total = Statistics{total.SizeBytes + s.liveBytes, total.HitCount + s.hitCount, total.MissCount + s.missCount}
+		total = Statistics{total.SizeBytes + s.liveBytes + s.weights.sizeBytes, total.HitCount + s.hitCount, total.MissCount + s.missCount}
 	})
 	return total
 }

@@ -58,17 +58,19 @@ func (s changeStamp) After(other changeStamp) bool {
 // Write is one add or remove.
 type Write struct {
 	change
-	expiry int64
+	expiry  int64
+	element *crdt.Element // Set if the write may concern a weights field.
 }
 
 // NewWrite returns the write of element to a set whose elements expire after ttl. It needs no Fingerprint.
 func NewWrite(hasher *shard.Hasher, field schema.FieldID, ttl time.Duration, element *crdt.Element) Write {
 	// A hidden version may lower a stamp that only the stored set has, and a weights.List lacks the sums. So both invalidate the list.
 	if element.IsHidden() || weights.IsWrite(element.Value) {
-		return Write{change{field: field}, math.MinInt64}
+		copied := *element // Only this case lets it escape.
+		return Write{change{field: field}, math.MinInt64, &copied}
 	}
 	stamp := changeStamp{element.Stamp.Timestamp, element.Stamp.Origin}
-	return Write{change{hasher.ComputeKey(element.Value), stamp, field, element.Removed}, element.Expiry(ttl)}
+	return Write{change{hasher.ComputeKey(element.Value), stamp, field, element.Removed}, element.Expiry(ttl), nil}
 }
 
 // computeHeaderSize returns the offset in a block that follows its lists and changeCount changes.

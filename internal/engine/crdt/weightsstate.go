@@ -1,0 +1,119 @@
+package crdt
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/model/decay"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/model/weights"
+)
+
+const (
+	// A WeightsState starts with initialCandidateCount candidates, and ends at maxCandidateCount.
+	initialCandidateCount = 2 * api.MaxSourceWeights
+	maxCandidateCount     = 10 * api.MaxSourceWeights
+	// maxFollowedWriteBytes bounds the time of ApplyElement.
+	maxFollowedWriteBytes = 4 << 10
+)
+
+// WeightsState follows the increments of one weights field in memory.
+//
+// A viewer swipes between any two feeds, and reading the record takes time in proportion to its keys and to a day's increments.
+// With the sum of each key, an increment needs neither. With the keys that may be among the largest, nor does the weights.List.
+// The state follows only the usual case. For anything else its methods return false, and the caller discards it.
+type WeightsState struct {
+	hasher     *shard.Hasher
+	halfLife   time.Duration
+	resetStamp Stamp
+	anchor     decay.Sum
+	sums       map[uint64]decay.Sum // By query key. Each has merged anchor.
+	// Invariant: candidates holds exactly the keys that precede cutoff in the order of weights.Compare. A zero cutoff admits all but zeros.
+	candidates []WeightsEntry
+	cutoff     WeightsEntry
+	keyBytes   int // Of all keys that have been candidates.
+}
+
+// newWeightsState follows ReadMap. It returns nil if no increment counts, because the first one changes the anchor.
+func (r *WeightsReader) newWeightsState(hasher *shard.Hasher, entries []WeightsEntry) *WeightsState {
+	if r.latestTime < 0 {
+		return nil
+	}
+	s := &WeightsState{hasher: hasher, halfLife: r.halfLife, resetStamp: r.resetStamp, anchor: r.computeAnchor(), sums: make(map[uint64]decay.Sum, len(r.sums))}
+	for key, index := range r.indexes {
+		if r.sums[index] != s.anchor {
+			s.sums[hasher.ComputeKey([]byte(key))] = r.sums[index]
+		}
+		r.yielder.Advance(8)
+	}
+	s.candidates = slices.Clone(weights.SelectLargest(entries, initialCandidateCount+1))
+	for _, entry := range s.candidates {
+		s.keyBytes += len(entry.Key)
+	}
+	keys := make([]byte, 0, s.keyBytes)
+	for index := range s.candidates {
+		start := len(keys)
+		keys = append(keys, s.candidates[index].Key...)
+		s.candidates[index].Key = keys[start:]
+	}
+	if len(s.candidates) > initialCandidateCount {
+		slices.SortFunc(s.candidates, weights.Compare)
+		s.candidates, s.cutoff = s.candidates[:initialCandidateCount], s.candidates[initialCandidateCount]
+	}
+	return s
+}
+
+// SizeBytes estimates the state's memory.
+func (s *WeightsState) SizeBytes() int {
+	const fixedBytes, sumBytes, candidateBytes = 400, 72, 32
+	return fixedBytes + sumBytes*len(s.sums) + candidateBytes*cap(s.candidates) + s.keyBytes
+}
+
+// ApplyElement takes the next element that is merged into the field's record.
+func (s *WeightsState) ApplyElement(element *Element) (isCurrent bool) {
+	write := weights.Write(element.Value)
+	isFirstCopy := element.Stamp.isProvisional() // A duplicate writes at its floor, with a final stamp.
+	isIncrement := write.HasHeader() && write.Kind() == weights.KindIncrement
+	if !isFirstCopy || !isIncrement || len(write) > maxFollowedWriteBytes {
+		return false
+	}
+	if s.resetStamp.isLaterOp(element.Stamp) {
+		return true
+	}
+	factor, anchor := decay.NewFactor(write.GetOpIDTime(), s.halfLife), s.anchor
+	if anchor.Merge(factor.ComputeAnchor()); anchor != s.anchor {
+		return false
+	}
+	err := write.VisitNumbers(func(key []byte, number float64) {
+		queryKey := s.hasher.ComputeKey(key)
+		sum := s.sums[queryKey]
+		sum.Merge(anchor)
+		sum.Add(factor.ToAmount(number))
+		s.sums[queryKey] = sum
+		s.updateCandidate(WeightsEntry{Key: key, Value: sum.Round()})
+	})
+	return err == nil && len(s.candidates) <= maxCandidateCount
+}
+
+func (s *WeightsState) updateCandidate(entry WeightsEntry) {
+	index := slices.IndexFunc(s.candidates, func(candidate WeightsEntry) bool { return bytes.Equal(candidate.Key, entry.Key) })
+	switch isCandidate := weights.Compare(entry, s.cutoff) < 0; {
+	case isCandidate && index >= 0:
+		s.candidates[index].Value = entry.Value
+	case isCandidate:
+		entry.Key = bytes.Clone(entry.Key)
+		s.candidates, s.keyBytes = append(s.candidates, entry), s.keyBytes+len(entry.Key)
+	case index >= 0:
+		s.candidates = slices.Delete(s.candidates, index, index+1)
+	}
+}
+
+// AppendList appends the field's weights.List. isCurrent is false if a key that is no candidate may belong to it.
+func (s *WeightsState) AppendList(buffer []byte) (_ []byte, isCurrent bool) {
+	if s.cutoff.Value != 0 && len(s.candidates) < api.MaxSourceWeights {
+		return buffer, false
+	}
+	return weights.AppendAmountList(buffer, s.hasher, s.candidates), true
+}
