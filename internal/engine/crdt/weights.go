@@ -1,12 +1,13 @@
 package crdt
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
-	"unsafe"
 
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
@@ -40,20 +41,19 @@ type WeightsReader struct {
 	latestTime  int64
 	latestStamp Stamp
 
-	indexes map[string]int32 // In entries and sums. The keys alias the Set.
-	entries []WeightsEntry
-	sums    []decay.Sum
+	sums    sumTable
+	entries []WeightsEntry // By index in sums. The keys alias the Set.
 	yielder concurrency.Yielder
 }
 
-var weightsReaderPool = sync.Pool{New: func() any { return &WeightsReader{indexes: map[string]int32{}} }}
+var weightsReaderPool = sync.Pool{New: func() any { return new(WeightsReader) }}
 
 // AcquireWeightsReader returns a reader, on which the caller calls Release.
 func AcquireWeightsReader() *WeightsReader { return weightsReaderPool.Get().(*WeightsReader) }
 
 // Release ends the use of the reader and of its results.
 func (r *WeightsReader) Release() {
-	const maxPooledKeys = 4096 // Clearing a map takes time in proportion to its capacity.
+	const maxPooledKeys = 4096
 	if cap(r.entries) <= maxPooledKeys {
 		r.reset(0)
 		weightsReaderPool.Put(r)
@@ -61,9 +61,9 @@ func (r *WeightsReader) Release() {
 }
 
 func (r *WeightsReader) reset(halfLife time.Duration) {
-	clear(r.indexes)
+	r.sums.reset()
 	clear(r.entries)
-	*r = WeightsReader{halfLife: halfLife, latestTime: -1, indexes: r.indexes, entries: r.entries[:0], sums: r.sums[:0]}
+	*r = WeightsReader{halfLife: halfLife, latestTime: -1, entries: r.entries[:0], sums: r.sums}
 }
 
 // ReadMap returns the keys of a weights field that are not 0, in no particular order.
@@ -75,8 +75,9 @@ func (r *WeightsReader) ReadMap(set Set, halfLife time.Duration) ([]WeightsEntry
 	}
 	anchor, nonzero := r.computeAnchor(), r.entries[:0]
 	for index, entry := range r.entries {
-		r.sums[index].Merge(anchor)
-		if entry.Value = r.sums[index].Round(); entry.Value != 0 {
+		sum := &r.sums.records[index].sum
+		sum.Merge(anchor)
+		if entry.Value = sum.Round(); entry.Value != 0 {
 			nonzero = append(nonzero, entry)
 		}
 		r.yielder.Advance(4)
@@ -111,6 +112,7 @@ func (r *WeightsReader) sumIncrements(set Set, halfLife time.Duration, end int64
 			r.latestStamp = stamp
 		}
 		if write.Kind() == weights.KindSummary {
+			r.reserveKeys(write)
 			return write.VisitSums(func(key []byte, sum decay.Sum) { r.fetchSum(key).Merge(sum) })
 		}
 		return r.addNumbers(write, stamp)
@@ -123,6 +125,7 @@ func (s Stamp) isLaterOp(other Stamp) bool {
 }
 
 func (r *WeightsReader) addNumbers(write weights.Write, stamp Stamp) error {
+	r.reserveKeys(write)
 	factor := decay.NewFactor(write.GetTime(stamp.Timestamp.UnixMilli()), r.halfLife)
 	return write.VisitNumbers(func(key []byte, number float64) { r.fetchSum(key).Add(factor.ToAmount(number)) })
 }
@@ -130,13 +133,21 @@ func (r *WeightsReader) addNumbers(write weights.Write, stamp Stamp) error {
 // fetchSum returns the sum of key, which it adds if it is new.
 func (r *WeightsReader) fetchSum(key []byte) *decay.Sum {
 	r.yielder.Advance(8)
-	index, found := r.indexes[string(key)]
-	if !found {
-		index = int32(len(r.entries))
-		r.indexes[unsafe.String(unsafe.SliceData(key), len(key))] = index
-		r.entries, r.sums = append(r.entries, WeightsEntry{Key: key}), append(r.sums, decay.Sum{})
+	sum, isNew := r.sums.fetchSum(key, func(index int) bool { return bytes.Equal(r.entries[index].Key, key) })
+	if isNew {
+		r.entries = append(r.entries, WeightsEntry{Key: key})
 	}
-	return &r.sums[index]
+	return sum
+}
+
+// reserveKeys makes room for the keys of a long write at once, and for a few more.
+func (r *WeightsReader) reserveKeys(write weights.Write) {
+	const minCountedBytes = 512
+	if len(write) >= minCountedBytes {
+		addedCount := max(write.CountKeys()*17/16-len(r.entries)/2, 0) // Many may be present.
+		r.sums.reserve(addedCount)
+		r.entries = slices.Grow(r.entries, addedCount)
+	}
 }
 
 func (r *WeightsReader) computeAnchor() decay.Sum {

@@ -68,9 +68,9 @@ func (s Set) foldWeights(halfLife time.Duration, horizon int64) (folded Set, fol
 // encodeSummary leaves out each key whose sum is the anchor. Every later anchor is at least as high, so such a key has no effect.
 func (r *WeightsReader) encodeSummary() weights.Write {
 	summary, anchor := weights.AppendHeader(nil, weights.KindSummary, r.latestTime), r.computeAnchor()
-	for index, sum := range r.sums {
-		if sum.Merge(anchor); sum != anchor {
-			summary = summary.AppendSum(r.entries[index].Key, sum)
+	for index, record := range r.sums.records {
+		if record.sum.Merge(anchor); record.sum != anchor {
+			summary = summary.AppendSum(r.entries[index].Key, record.sum)
 		}
 		r.yielder.Advance(4)
 	}

@@ -29,25 +29,20 @@ type WeightsState struct {
 	halfLife   time.Duration
 	resetStamp Stamp
 	anchor     decay.Sum
-	sums       map[uint64]decay.Sum // By query key. Each has merged anchor.
+	sums       sumTable // Each has merged anchor. Like a query, it takes keys with equal hashes for one.
 	// Invariant: candidates holds exactly the keys that precede cutoff in the order of weights.Compare. A zero cutoff admits all but zeros.
 	candidates []WeightsEntry
 	cutoff     WeightsEntry
 	keyBytes   int // Of all keys that have been candidates.
 }
 
-// newWeightsState follows ReadMap. It returns nil if no increment counts, because the first one changes the anchor.
+// newWeightsState follows ReadMap, and takes its sums. It returns nil if no increment counts, because the first one changes the anchor.
 func (r *WeightsReader) newWeightsState(hasher *shard.Hasher, entries []WeightsEntry) *WeightsState {
 	if r.latestTime < 0 {
 		return nil
 	}
-	s := &WeightsState{hasher: hasher, halfLife: r.halfLife, resetStamp: r.resetStamp, anchor: r.computeAnchor(), sums: make(map[uint64]decay.Sum, len(r.sums))}
-	for key, index := range r.indexes {
-		if r.sums[index] != s.anchor {
-			s.sums[hasher.ComputeKey([]byte(key))] = r.sums[index]
-		}
-		r.yielder.Advance(8)
-	}
+	s := &WeightsState{hasher: hasher, halfLife: r.halfLife, resetStamp: r.resetStamp, anchor: r.computeAnchor(), sums: r.sums}
+	r.sums = sumTable{}
 	s.candidates = slices.Clone(weights.SelectLargest(entries, initialCandidateCount+1))
 	for _, entry := range s.candidates {
 		s.keyBytes += len(entry.Key)
@@ -67,8 +62,8 @@ func (r *WeightsReader) newWeightsState(hasher *shard.Hasher, entries []WeightsE
 
 // SizeBytes estimates the state's memory.
 func (s *WeightsState) SizeBytes() int {
-	const fixedBytes, sumBytes, candidateBytes = 400, 72, 32
-	return fixedBytes + sumBytes*len(s.sums) + candidateBytes*cap(s.candidates) + s.keyBytes
+	const fixedBytes, candidateBytes = 400, 32
+	return fixedBytes + s.sums.measureBytes() + candidateBytes*cap(s.candidates) + s.keyBytes
 }
 
 // ApplyElement takes the next element that is merged into the field's record.
@@ -87,11 +82,9 @@ func (s *WeightsState) ApplyElement(element *Element) (isCurrent bool) {
 		return false
 	}
 	err := write.VisitNumbers(func(key []byte, number float64) {
-		queryKey := s.hasher.ComputeKey(key)
-		sum := s.sums[queryKey]
+		sum, _ := s.sums.fetchSum(key, func(int) bool { return true })
 		sum.Merge(anchor)
 		sum.Add(factor.ToAmount(number))
-		s.sums[queryKey] = sum
 		s.updateCandidate(WeightsEntry{Key: key, Value: sum.Round()})
 	})
 	return err == nil && len(s.candidates) <= maxCandidateCount

@@ -100,6 +100,19 @@ func (w Write) GetTime(stampedAt int64) int64 {
 	return stampedAt
 }
 
+// CountKeys returns the number of keys, or about that if the write is malformed.
+func (w Write) CountKeys() (keyCount int) {
+	valueSize := 8
+	if w.Kind() == KindSummary {
+		valueSize = decay.SumSize
+	}
+	for reader := codec.NewReader(w[w.getHeaderSize():]); reader.Len() > 0; keyCount++ {
+		reader.Bytes()
+		reader.Raw(valueSize)
+	}
+	return keyCount
+}
+
 // VisitNumbers calls visit for each key of a write that is no summary.
 func (w Write) VisitNumbers(visit func(key []byte, number float64)) error {
 	reader := codec.NewReader(w[w.getHeaderSize():])
