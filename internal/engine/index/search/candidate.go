@@ -7,9 +7,9 @@ import (
 
 var unnamedSource query.Source
 
-// prefetchCandidateValues overlaps the cache misses of appendCandidate, since a head has no copy of the values.
+// prefetchCandidateValues overlaps the cache misses of appendCandidate, since a head has only the key of the first value.
 func (s *searcher) prefetchCandidateValues() {
-	if len(s.plan.Projection.ValueFields) > 0 {
+	if len(s.plan.Projection.ValueFields) > 1 {
 		for _, hit := range s.top.hits {
 			s.store.PrefetchRecord(hit.row.Record, s.usedRecordBytes)
 		}
@@ -20,8 +20,12 @@ func (s *searcher) prefetchCandidateValues() {
 func (s *searcher) appendCandidate(buffer []byte, found hit, template entity.Template) []byte {
 	row := found.row
 	s.keys = s.keys[:0]
-	for _, id := range s.plan.Projection.ValueFields {
-		s.keys = append(s.keys, s.layout.Fields[id].ComputeValueKey(s.store.Record(row.Record)))
+	for index, id := range s.plan.Projection.ValueFields {
+		if index == 0 && row.template != nil {
+			s.keys = append(s.keys, row.tag.ValueKey)
+		} else {
+			s.keys = append(s.keys, s.layout.Fields[id].ComputeValueKey(s.store.Record(row.Record)))
+		}
 	}
 	source := &unnamedSource
 	if s.isComposed {

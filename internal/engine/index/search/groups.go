@@ -31,6 +31,8 @@ type composition struct {
 	skipper      skipper // Of current.
 	catchAllPlan query.Plan
 	sourceCounts
+	summedBounds      summedBounds
+	thresholdEstimate thresholdEstimate
 }
 
 type sourceGroup struct {
@@ -126,6 +128,7 @@ func (s *searcher) searchGroups(heads *head.Cache) {
 	s.openView(heads)
 	if s.head != nil {
 		s.openScans()
+		s.prepareSummedBounds()
 	}
 	openedHead := s.head
 	for count, index := range s.groupOrder {
@@ -148,6 +151,9 @@ func (s *searcher) searchGroups(heads *head.Cache) {
 // It returns true if it has completed all groups, with the entities of the memtables.
 func (s *searcher) traverseGroup() (isComplete bool) {
 	s.beginTraversal()
+	if s.shouldEstimateThreshold() {
+		s.searchHeadByEstimate()
+	}
 	schedule := newSkipSchedule(s.candidateCount, s.timer.total, s.top.limit)
 	for s.hasTask() {
 		s.proposeRound(max(s.estimateMissingCount(), s.top.limit/2))

@@ -67,6 +67,9 @@ func (s *searcher) defineHead() bool {
 	definition := &s.headDefinition
 	*definition = head.Definition{Filters: definition.Filters[:0], SourceFields: definition.SourceFields[:0], OutputFields: s.plan.Fields}
 	definition.ValueField, definition.HasValueField = s.plan.Caps.ValueField, s.plan.Caps.ValueHits > 0
+	if fields := s.plan.Projection.ValueFields; len(fields) > 0 {
+		definition.ValueField, definition.HasValueField = fields[0], true
+	}
 	for index := range s.sources.fields {
 		if !s.sources.fields[index].HasTerms() {
 			return false

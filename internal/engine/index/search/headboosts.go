@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/feeddb/feeddb/internal/engine/index/head"
+	"github.com/feeddb/feeddb/internal/model/weights"
 )
 
 // A composed search reads the head's posting lists once, into a sourceMask for each entry. All groups scan those.
@@ -29,8 +30,12 @@ func (s *searcher) extendMasks(scan *runScan, depth int) {
 		}
 	}
 	scan.topDepth, scan.masks = depth, append(scan.masks, make([]sourceMask, depth-scan.topDepth)...)
-	if s.matcher.hasWeights {
-		s.extendSums(scan)
+	stride := s.matcher.countWeightedBelow(maxMaskedSources)
+	scan.sums = append(scan.sums, make([]weights.Weight, depth*stride-len(scan.sums))...)
+	for index := range scan.lists {
+		if list := &scan.lists[index]; list.readCount == 0 && int(list.nextIndex) < depth {
+			scan.run.Terms.PrefetchPostings(list.term, 0)
+		}
 	}
 	postingCount := 0
 	for index := range scan.lists {
@@ -38,6 +43,9 @@ func (s *searcher) extendMasks(scan *runScan, depth int) {
 		case int(list.nextIndex) >= depth:
 		case list.term.HasKey(head.UnknownTerm):
 			postingCount += list.addToMasks(scan, unknownSources)
+		case stride > 0 && scan.listWeights[index] != 0:
+			position := s.matcher.positions[list.level-1]
+			postingCount += list.addToSums(scan, 1<<position, scan.sums[s.matcher.countWeightedBelow(position):], stride, scan.listWeights[index])
 		default:
 			postingCount += list.addToMasks(scan, 1<<s.matcher.positions[list.level-1])
 		}
@@ -84,9 +92,29 @@ func (s *searcher) scanGroupRun(cursor *cursor) {
 	if scan.depth > scan.topDepth {
 		s.extendMasks(scan, scan.depth)
 	}
+	var idKeys []uint64
+	firstProposed := len(s.proposed.boosted)
+	if s.summedBounds.isUsable {
+		idKeys = s.proposeSummedEntries(cursor, start)
+	} else {
+		idKeys = s.proposeMaskedEntries(cursor, start)
+	}
+	s.proposed.filterFrom(firstProposed, func(added []candidate) []candidate {
+		return removeExcluded(&s.exclusions, added, idKeys, s.checksShards)
+	})
+	if scan.depth == len(run.Entries) {
+		s.queue.pop()
+	} else {
+		s.queue.replaceFirst(queuedTask{bound: run.Bound(scan.depth) + maxBoost, index: s.queue[0].index})
+	}
+}
+
+// proposeMaskedEntries proposes the entries of cursor, from start to its depth, that may enter the result. It returns the keys of their ids.
+func (s *searcher) proposeMaskedEntries(cursor *cursor, start int) (idKeys []uint64) {
+	scan, run, maxBoost, threshold := cursor.scan, cursor.run, s.sources.maxBoost, s.top.threshold
 	indexes := selectEntries(&s.scratch.ranks, scan.masks[:scan.depth], start, s.matcher.catchAllMask, s.current.mask, s.countNeededSources(run.Bound(start)))
 	s.timer.chargeTime((scan.depth-start)*postingNanoseconds + len(indexes)*columnNanoseconds)
-	firstProposed, idKeys := len(s.proposed.boosted), s.scratch.words[:0]
+	idKeys = s.scratch.words[:0]
 	for _, index := range indexes {
 		boost := maxBoost
 		if scan.masks[index] != unknownSources {
@@ -101,14 +129,7 @@ func (s *searcher) scanGroupRun(cursor *cursor) {
 			idKeys = append(idKeys, run.IDKeys[index])
 		}
 	}
-	s.proposed.filterFrom(firstProposed, func(added []candidate) []candidate {
-		return removeExcluded(&s.exclusions, added, idKeys, s.checksShards)
-	})
-	if scan.depth == len(run.Entries) {
-		s.queue.pop()
-	} else {
-		s.queue.replaceFirst(queuedTask{bound: run.Bound(scan.depth) + maxBoost, index: s.queue[0].index})
-	}
+	return idKeys
 }
 
 // selectEntries returns the indexes of the masks from start on that have at least minCount sources, and whose first is in group.

@@ -230,6 +230,8 @@ func (s *searcher) readHeadCandidate(run *head.Run, match headMatch) *scoredRow 
 		row.template, row.boost = run.Template(entry), s.sources.getBoost(match.level())
 		if s.isComposed {
 			s.copyHeadBoost(row, run, match.index())
+		} else if s.headDefinition.HasValueField {
+			row.tag.ValueKey = run.ValueKeys[match.index()]
 		}
 		s.keepRow(row, row.boost, s.headPending)
 	case sequence > values.Sequence:

@@ -92,7 +92,7 @@ func (t *fullValueTable) findMinScore(key uint64) float64 {
 // hasFullValue is excludesEntry for a candidate. It is false for one from a segment.
 func (s *searcher) hasFullValue(proposed candidate) bool {
 	run := s.getCursor(proposed).run
-	return run != nil && s.skipper.fullValues.excludesEntry(run, headMatch(proposed.rank).index(), proposed.bound)
+	return run != nil && s.top.valueHits > 0 && s.skipper.fullValues.excludesEntry(run, headMatch(proposed.rank).index(), proposed.bound)
 }
 
 // removeFullValues returns, in the memory of candidates, those that the caps of their values do not reject.

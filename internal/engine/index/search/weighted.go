@@ -1,6 +1,7 @@
 package search
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -78,24 +79,21 @@ func (s *searcher) assignListWeights(scan *runScan) {
 	}
 }
 
-// extendSums adds the weights of the unread postings before the end of scan.masks. It precedes their addition to those.
-func (s *searcher) extendSums(scan *runScan) {
-	m, depth := &s.matcher, len(scan.masks)
-	stride := m.countWeightedBelow(maxMaskedSources)
-	scan.sums = append(scan.sums, make([]weights.Weight, depth*stride-len(scan.sums))...)
-	for index, weight := range scan.listWeights {
-		list := &scan.lists[index]
-		if weight == 0 || int(list.nextIndex) >= depth {
-			continue
+// addToSums is addToMasks for a list of a weighted source. It also adds weight to every stride-th element of sums.
+//
+//go:noinline
+func (l *headList) addToSums(scan *runScan, sources sourceMask, sums []weights.Weight, stride int, weight weights.Weight) int {
+	masks, postings := scan.masks, scan.run.Terms.Postings(l.term)[l.readCount:]
+	for count, index := range postings {
+		if int(index) >= len(masks) {
+			l.readCount, l.nextIndex = l.readCount+uint16(count), index
+			return count
 		}
-		sums := scan.sums[m.countWeightedBelow(m.positions[list.level-1]):]
-		for _, entry := range scan.run.Terms.Postings(list.term)[list.readCount:] {
-			if int(entry) >= depth {
-				break
-			}
-			sums[int(entry)*stride] += weight
-		}
+		masks[index] |= sources
+		sums[int(index)*stride] += weight
 	}
+	l.nextIndex = math.MaxInt32
+	return len(postings)
 }
 
 // computeWeightedBoost is computeMaskBoost for the entry at index.
