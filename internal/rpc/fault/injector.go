@@ -23,6 +23,17 @@ type Injector struct {
 type versionedState struct {
 	version uint64
 	state   *State
+	// The node's own settings in state. Looking them up for each call would distort the benchmarks.
+	clockOffset, jitter time.Duration
+	packetLoss          float64
+	stall               Stall
+}
+
+func newVersionedState(version uint64, state *State, self *shardmap.Node) *versionedState {
+	return &versionedState{
+		version: version, state: state, clockOffset: findSetting(state.ClockOffsets, self), jitter: findSetting(state.Jitter, self),
+		packetLoss: findSetting(state.PacketLoss, self), stall: findSetting(state.Stalls, self),
+	}
 }
 
 // Open returns an Injector that follows the faults that Update stores in directory.
@@ -35,27 +46,30 @@ func Open(directory string, self shardmap.Node) (*Injector, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open fault directory: %w", err)
 	}
-	initial := &versionedState{version: version.load()}
-	initial.state, err = ReadState(directory)
+	initialVersion := version.load()
+	state, err := ReadState(directory)
 	if err != nil {
 		return nil, fmt.Errorf("open fault directory: %w", err)
 	}
 	injector := &Injector{directory: directory, self: self, version: version}
-	injector.cached.Store(initial)
+	injector.cached.Store(newVersionedState(initialVersion, state, &self))
 	return injector, nil
 }
 
-func (i *Injector) loadState() *State {
+func (i *Injector) loadState() *State { return i.loadSettings().state }
+
+func (i *Injector) loadSettings() *versionedState {
 	cached, version := i.cached.Load(), i.version.load()
 	if cached.version == version {
-		return cached.state
+		return cached
 	}
 	state, err := ReadState(i.directory)
 	if err != nil {
-		return cached.state // The next call retries.
+		return cached // The next call retries.
 	}
-	i.cached.Store(&versionedState{version: version, state: state})
-	return state
+	cached = newVersionedState(version, state, &i.self)
+	i.cached.Store(cached)
+	return cached
 }
 
 // Now returns the node's wall clock. The offset can change at any time, so durations are measured with time.Now.
@@ -63,7 +77,7 @@ func (i *Injector) Now() time.Time {
 	if i == nil {
 		return time.Now()
 	}
-	return time.Now().Add(findSetting(i.loadState().ClockOffsets, &i.self))
+	return time.Now().Add(i.loadSettings().clockOffset)
 }
 
 // HasPolicy reports whether State.Policies holds name.
@@ -76,7 +90,7 @@ func (i *Injector) SampleStall() time.Duration {
 	if i == nil {
 		return 0
 	}
-	if stall := findSetting(i.loadState().Stalls, &i.self); stall.Probability > 0 && rand.Float64() < stall.Probability {
+	if stall := i.loadSettings().stall; stall.Probability > 0 && rand.Float64() < stall.Probability {
 		return stall.Duration
 	}
 	return 0

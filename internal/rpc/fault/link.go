@@ -2,6 +2,7 @@ package fault
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
@@ -17,7 +18,31 @@ const (
 // Link is the simulated network path from this node to one peer. A nil *Link has no delay and is never blocked.
 type Link struct {
 	injector *Injector
+	cached   atomic.Pointer[linkSettings]
 	peer     shardmap.Node
+}
+
+type linkSettings struct {
+	*versionedState
+	roundTrip time.Duration
+}
+
+func (l *Link) loadSettings() *linkSettings {
+	settings, cached := l.injector.loadSettings(), l.cached.Load()
+	if cached == nil || cached.versionedState != settings {
+		cached = &linkSettings{settings, settings.state.findRoundTrip(l.injector.self.Region, l.peer.Region)}
+		l.cached.Store(cached)
+	}
+	return cached
+}
+
+// HasDelay reports whether SampleDelay may return more than 0.
+func (l *Link) HasDelay() bool {
+	if l == nil {
+		return false
+	}
+	settings := l.loadSettings()
+	return settings.roundTrip > 0 || settings.jitter > 0 || settings.packetLoss > 0
 }
 
 // NewLink returns the path to peer, of which only the id and the region are used.
@@ -33,13 +58,12 @@ func (l *Link) SampleDelay(sendInterval time.Duration) time.Duration {
 	if l == nil {
 		return 0
 	}
-	state, self := l.injector.loadState(), &l.injector.self
-	roundTrip := state.findRoundTrip(self.Region, l.peer.Region)
-	transit := roundTrip / 2
-	if mean := findSetting(state.Jitter, self); mean > 0 {
-		transit += time.Duration(rand.ExpFloat64() * float64(mean))
+	settings := l.loadSettings()
+	transit := settings.roundTrip / 2
+	if settings.jitter > 0 {
+		transit += time.Duration(rand.ExpFloat64() * float64(settings.jitter))
 	}
-	return transit + SampleLossDelay(findSetting(state.PacketLoss, self), sendInterval, roundTrip, rand.Float64)
+	return transit + SampleLossDelay(settings.packetLoss, sendInterval, settings.roundTrip, rand.Float64)
 }
 
 // SampleLossDelay returns the time that the loss of packets, each with probability loss, adds to one message.

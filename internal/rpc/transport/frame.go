@@ -26,6 +26,8 @@ const (
 	kindRefusal                        // No handler ran; the body is the reason. Also refuses a hello.
 	kindHeartbeat                      // Shows the dialer that its frames arrive, and the listener the dialer's clock.
 	kindTicket                         // Stands for a large reply.
+	kindPart                           // Part of the answer to a call. Further parts follow.
+	kindLastPart                       // Ends a call like a reply.
 )
 
 type frame struct {
@@ -35,8 +37,9 @@ type frame struct {
 	// sendTime is the dialer's readClock when it accepted the frame, and 0 in the other direction.
 	sendTime time.Duration
 	body     []byte
-	buffer   []byte // If not nil, the frame owns it. It has room for the header, and then holds body.
-	onSent   func() // If not nil, it is called once buffer is written or discarded.
+	// buffer, if not nil, belongs to the frame. In an outgoing one it has room for the header, and then holds body.
+	buffer []byte
+	onSent func() // If not nil, it is called once buffer is written or discarded.
 }
 
 // notifyDiscarded must be called for a frame that is never queued.
@@ -64,7 +67,9 @@ func (f *frame) appendHeader(buffer []byte) []byte {
 	return codec.AppendUint64(codec.AppendUint64(buffer, f.callID), uint64(f.sendTime))
 }
 
-// readFrame reads one frame, whose body the caller owns.
+func (k frameKind) isPart() bool { return k == kindPart || k == kindLastPart }
+
+// readFrame reads one frame. The caller owns its body, but that of a part is valid only until the next read of reader.
 func readFrame(reader *bufio.Reader, maxBodySize uint32) (frame, error) {
 	header, err := reader.Peek(headerSize)
 	if err != nil {
@@ -73,17 +78,25 @@ func readFrame(reader *bufio.Reader, maxBodySize uint32) (frame, error) {
 	bodySize := binary.LittleEndian.Uint32(header)
 	decoded := frame{kind: frameKind(header[4]), method: header[5], callID: binary.LittleEndian.Uint64(header[6:])}
 	decoded.sendTime = time.Duration(binary.LittleEndian.Uint64(header[14:]))
-	if decoded.kind < kindHello || decoded.kind > kindTicket {
+	if decoded.kind < kindHello || decoded.kind > kindLastPart {
 		return frame{}, newFrameKindError(decoded.kind)
 	}
 	if bodySize > maxBodySize {
 		return frame{}, fmt.Errorf("%w: frame body of %d bytes exceeds the limit of %d", codec.ErrMalformed, bodySize, maxBodySize)
 	}
 	_, _ = reader.Discard(headerSize) // Cannot fail after Peek.
-	if decoded.kind == kindMessage || bodySize == 0 {
+	switch {
+	case decoded.kind.isPart() && int(bodySize) <= reader.Size():
+		decoded.body, err = reader.Peek(int(bodySize))
+		_, _ = reader.Discard(len(decoded.body))
+		return decoded, err
+	case decoded.kind == kindMessage || bodySize == 0:
 		decoded.body = make([]byte, bodySize) // Handlers keep one-way bodies, so these are not rounded up.
-	} else {
+	default:
 		decoded.body = allocateBuffer(int(bodySize))
+		if decoded.kind.isPart() {
+			decoded.buffer = decoded.body
+		}
 	}
 	_, err = io.ReadFull(reader, decoded.body)
 	return decoded, err

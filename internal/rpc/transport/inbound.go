@@ -186,18 +186,18 @@ func (c *inboundConnection) receiveFrame(received frame) error {
 		request.sendReply(kindRefusal, fmt.Appendf(nil, "method %d has no handler", received.method))
 		return nil
 	}
-	if hello.class == ClassQuery {
-		if stall := c.transport.options.Faults.SampleStall(); stall > 0 {
-			time.AfterFunc(stall, func() { (*handler)(request) })
+	if hello.class == ClassQuery && !handler.hasParts {
+		if stall := c.transport.SampleStall(); stall > 0 {
+			time.AfterFunc(stall, func() { handler.handle(request) })
 			return nil
 		}
 	}
 	c.isInHandler.Store(true)
 	request.reader = c
 	if len(request.Body) <= maxInlineRequestSize {
-		(*handler)(request)
+		handler.handle(request)
 	} else {
-		c.readerTask.RunBlocking(func() { (*handler)(request) })
+		c.readerTask.RunBlocking(func() { handler.handle(request) })
 	}
 	if request.reader == nil {
 		return errReaderReplaced

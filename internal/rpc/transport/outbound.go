@@ -25,6 +25,19 @@ type pendingCall struct {
 	method   Method
 	deadline time.Duration // By readClock.
 	done     func(reply []byte, err error)
+	parts    PartReceiver // Set instead of done.
+}
+
+func (c *pendingCall) acceptsAnswer(kind frameKind) bool {
+	return kind == kindError || kind == kindRefusal || kind.isPart() == (c.parts != nil)
+}
+
+func (c *pendingCall) fail(err error) {
+	if c.parts != nil {
+		c.parts.HandleFailure(err)
+	} else {
+		c.done(nil, err)
+	}
 }
 
 // outboundConnection is the dialing end of one connection. It is dialing, then established, then closed,
@@ -140,7 +153,7 @@ func (c *outboundConnection) finish(redialDelay time.Duration) {
 	}
 	c.mutex.Unlock()
 	for _, call := range pending {
-		call.done(nil, err)
+		call.fail(err)
 	}
 }
 
@@ -186,13 +199,13 @@ func (c *outboundConnection) sendMessage(method Method, body []byte) error {
 	return c.enqueueLocked(frame{kind: kindMessage, method: method, sendTime: readClock(), body: body})
 }
 
-// startCall queues a call. After an error, which always wraps ErrNotSent, done does not run.
-func (c *outboundConnection) startCall(now time.Duration, method Method, body []byte, timeout time.Duration, done func([]byte, error)) (uint64, error) {
+// startCall queues a call. After an error, which always wraps ErrNotSent, pending gets no outcome.
+func (c *outboundConnection) startCall(now time.Duration, body []byte, timeout time.Duration, pending pendingCall) (uint64, error) {
 	if timeout <= 0 {
 		return 0, newNotSentError(c.to, ErrTimeout)
 	}
 	timeout = min(timeout, maxTimeout)
-	call := frame{kind: kindCall, method: method, sendTime: now, body: body}
+	call := frame{kind: kindCall, method: pending.method, sendTime: now, body: body}
 	call.copyLargeBody()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -204,7 +217,8 @@ func (c *outboundConnection) startCall(now time.Duration, method Method, body []
 	if err := c.enqueueLocked(call); err != nil {
 		return 0, err
 	}
-	c.pending[c.lastCallID] = pendingCall{method: method, deadline: now + timeout, done: done}
+	pending.deadline = now + timeout
+	c.pending[c.lastCallID] = pending
 	if c.expiryTime == 0 || now+timeout < c.expiryTime {
 		c.scheduleExpiryLocked(now, timeout)
 	}
@@ -242,7 +256,7 @@ func (c *outboundConnection) expireCalls() {
 	}
 	c.mutex.Unlock()
 	for _, call := range expired {
-		call.done(nil, err)
+		call.fail(err)
 	}
 }
 
@@ -254,7 +268,7 @@ func (c *outboundConnection) cancelCall(callID uint64, cause error) {
 	err := c.wrapCallErrorLocked(cause)
 	c.mutex.Unlock()
 	if isPending {
-		call.done(nil, err)
+		call.fail(err)
 	}
 }
 
@@ -268,13 +282,21 @@ func (c *outboundConnection) receiveFrame(received frame) error {
 	c.mutex.Lock()
 	c.silentTicks = 0
 	call, isPending := c.pending[received.callID]
-	delete(c.pending, received.callID)
+	if isPending && !call.acceptsAnswer(received.kind) {
+		c.mutex.Unlock()
+		return newFrameKindError(received.kind)
+	}
+	if received.kind != kindPart {
+		delete(c.pending, received.callID)
+	}
 	if len(c.pending) == 0 && c.expiryTime != 0 { // Firing for nothing would wake a thread.
 		c.expiryTimer.Stop()
 		c.expiryTime = 0
 	}
 	c.mutex.Unlock()
 	switch {
+	case received.kind.isPart():
+		call.receivePart(&received)
 	case received.kind == kindTicket:
 		c.fetchReply(received.body, call)
 	case !isPending:
@@ -282,14 +304,14 @@ func (c *outboundConnection) receiveFrame(received frame) error {
 	case received.kind == kindReply:
 		if err := c.checkReply(call.method); err != nil {
 			Release(received.body)
-			call.done(nil, err)
+			call.fail(err)
 		} else {
 			call.done(received.body, nil)
 		}
 	case received.kind == kindError:
-		call.done(nil, &RemoteError{Message: string(received.body)})
+		call.fail(&RemoteError{Message: string(received.body)})
 	default:
-		call.done(nil, newNotSentError(c.to, errors.New(string(received.body))))
+		call.fail(newNotSentError(c.to, errors.New(string(received.body))))
 	}
 	return nil
 }

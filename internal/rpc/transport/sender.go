@@ -86,11 +86,14 @@ func (s *sender) appendFrame(outgoing *frame, due time.Duration) *batch {
 }
 
 func (s *sender) isLargeReply(outgoing *frame) bool {
-	return len(outgoing.body) > maxBatchSize && outgoing.kind == kindReply && s.session.hello.class == ClassQuery
+	return len(outgoing.body) > maxBatchSize && (outgoing.kind == kindReply || outgoing.kind.isPart()) && s.session.hello.class == ClassQuery
 }
 
 // scheduleFrame returns the earliest write time that injected delays allow.
 func (s *sender) scheduleFrame() (due time.Duration) {
+	if !s.session.link.HasDelay() {
+		return 0
+	}
 	now := readClock()
 	delay := s.session.link.SampleDelay(now - s.lastSendTime)
 	s.lastSendTime = now

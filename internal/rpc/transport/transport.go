@@ -106,7 +106,7 @@ type Transport struct {
 	metrics         *metrics
 	largeReplyReads chan struct{} // Holds an element for each large reply to a query that is being read.
 	heldReplies     heldReplies
-	handlers        [256]atomic.Pointer[func(*Request)]
+	handlers        [256]atomic.Pointer[handler]
 	peers           sync.Map // From shardmap.NodeID to *peer.
 	inbound         sync.Map // A set of *inboundConnection.
 	refusals        sync.Map // From shardmap.NodeID to the text of the last refusal that was logged.
@@ -180,7 +180,14 @@ func (t *Transport) startGoroutine(task func()) {
 // Handle registers the handler of method. It runs on the connection's reader, in the order of arrival,
 // and must not block, except on ClassBulk, where blocking applies backpressure. On ClassQuery it may compute
 // a short reply: those to the calls of one read share a write. It calls ReleaseReader before longer work.
-func (t *Transport) Handle(method Method, handler func(*Request)) { t.handlers[method].Store(&handler) }
+func (t *Transport) Handle(method Method, handle func(*Request)) {
+	t.handlers[method].Store(&handler{handle: handle})
+}
+
+type handler struct {
+	handle   func(*Request)
+	hasParts bool
+}
 
 // Send queues a copy of body as a one-way message. Messages of one class arrive in order while the
 // connection lasts; any may be lost. Every error wraps ErrNotSent.
@@ -197,7 +204,7 @@ func (t *Transport) Go(to shardmap.NodeID, class Class, method Method, body []by
 // GoAt is Go for a call that the caller decided to send at sentAt. The age of the peer's
 // Request.Received counts from then, so it includes a pause of this process after the decision.
 func (t *Transport) GoAt(sentAt time.Time, to shardmap.NodeID, class Class, method Method, body []byte, timeout time.Duration, done func(reply []byte, err error)) {
-	if _, err := t.getConnection(to, class.selectConnection(body)).startCall(sentAt.Sub(processStart), method, body, timeout, done); err != nil {
+	if _, err := t.getConnection(to, class.selectConnection(body)).startCall(sentAt.Sub(processStart), body, timeout, pendingCall{method: method, done: done}); err != nil {
 		go done(nil, err)
 	}
 }
@@ -210,10 +217,10 @@ func (t *Transport) Call(ctx context.Context, to shardmap.NodeID, class Class, m
 	var reply []byte
 	finished := make(chan error, 1)
 	connection := t.getConnection(to, class.selectConnection(body))
-	callID, err := connection.startCall(readClock(), method, body, maxTimeout, func(received []byte, err error) {
+	callID, err := connection.startCall(readClock(), body, maxTimeout, pendingCall{method: method, done: func(received []byte, err error) {
 		reply = received
 		finished <- err
-	})
+	}})
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,9 @@ var errNoReplyMemory = errors.New("the reply exceeds the free part of the memory
 
 // reserveReply ensures that state.reservation covers sizeBytes.
 func (s *Service) reserveReply(state *readState, sizeBytes int) error {
+	if state.call.frame != nil && sizeBytes > storageapi.MaxFrameAnswerBytes {
+		return errTooLargeForFrame
+	}
 	if !s.replyBudget.TryReserve(&state.reservation, sizeBytes) {
 		state.neededBytes = sizeBytes
 		return errNoReplyMemory

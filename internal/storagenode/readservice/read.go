@@ -72,13 +72,20 @@ func (r *readState) yieldSearch() {
 // beginListLoad gives up the connection's reader before the disk is read.
 func (r *readState) beginListLoad() {
 	r.isLoadingLists = true
-	if r.service.listLoadCount.Add(1) <= maxListLoads && r.call.isInline {
-		r.call.request.ReleaseReader()
+	if r.service.listLoadCount.Add(1) <= maxListLoads {
+		r.call.releaseCaller()
 	}
 }
 
-func (r *readState) decodeQuery(body []byte) error {
-	if err := r.request.Decode(body); err != nil {
+func (r *readState) decodeQuery(c *call) (err error) {
+	if c.frame == nil {
+		err = r.request.Decode(c.request.Body)
+	} else {
+		framed := &c.frame.Queries[c.queryIndex]
+		err = r.request.Decode(framed.Request)
+		c.frame.CompleteRequest(&r.request, framed)
+	}
+	if err != nil {
 		return err
 	}
 	return r.plan.Decode(r.request.Plan)
@@ -101,7 +108,10 @@ func (s *Service) handleQuery(c call, yield yieldFunc) {
 	request := c.request
 	state := readStates.Get().(*readState)
 	defer state.release()
-	if err := state.decodeQuery(request.Body); err != nil {
+	if err := state.decodeQuery(&c); err != nil && c.frame != nil { // An error would fail the frame's other queries too.
+		c.sendReply(&storageapi.QueryReply{Refusal: s.recordRefusal(err)}, nil)
+		return
+	} else if err != nil {
 		request.ReplyError(err)
 		return
 	}
@@ -151,7 +161,7 @@ func (s *Service) runQuery(state *readState) error {
 			s.drawForViewer(state)
 		}
 	}
-	if scope.Shards.IsEmpty() {
+	if scope.Shards.IsEmpty() || len(viewer.ID) > 0 && scope.Limit == 0 {
 		return nil
 	}
 	return s.GetStore().Search(&state.plan, scope, &reply.Hits)
@@ -243,8 +253,15 @@ func (s *Service) serveRead(c *call, state *readState, timeLeft time.Duration, r
 		reply.Hits = query.Hits{}
 	}
 	if errors.Is(err, errNoReplyMemory) {
+		if c.frame != nil && c.isInline {
+			c.run.shareFrame()
+		}
 		c.isInline = false
 		return false
+	}
+	if errors.Is(err, errTooLargeForFrame) {
+		c.sendAnswer(nil, nil)
+		return true
 	}
 	if err != nil {
 		state.resetReply()
@@ -259,8 +276,7 @@ func (s *Service) serveRead(c *call, state *readState, timeLeft time.Duration, r
 		*reply, state.reservation = storageapi.QueryReply{}, memorybudget.Reservation{}
 		return true
 	}
-	state.buffer = reply.AppendTo(state.buffer[:0])
-	request.Reply(state.buffer)
+	state.buffer = c.sendReply(reply, state.buffer)
 	return true
 }
 

@@ -67,6 +67,7 @@ type Options struct {
 // Service serves read calls until it is closed.
 type Service struct {
 	Options
+	queryHandler      handlerFunc // handleQuery, bound once.
 	reads             *scheduler[call]
 	entityReads       *scheduler[call] // They merge sets without yielding, so no query may wait for their turn.
 	inspections       *scheduler[call] // Digests and status, which never take a worker from reads.
@@ -87,12 +88,38 @@ type handlerFunc func(call, yieldFunc)
 type call struct {
 	request  *transport.Request
 	handle   handlerFunc
-	isInline bool // It runs within the transport's handler, and so may release the reader.
+	isInline bool // It runs within the transport's handler or a frameRun, and so may release that.
+
+	// These are set for a query of a frame. run is valid only if isInline is set.
+	frame      *queryFrame
+	queryIndex int
+	run        *frameRun
 
 	// The remaining fields are set if the call has waited for Service.replyBudget.
 	startedAt   time.Time
 	reservation memorybudget.Reservation
 	refusal     error
+}
+
+// releaseCaller lets the calls behind an inline one continue on another goroutine.
+func (c *call) releaseCaller() {
+	switch {
+	case !c.isInline:
+	case c.frame != nil:
+		c.run.endRun()
+	default:
+		c.request.ReleaseReader()
+	}
+}
+
+// sendReply may use buffer, and returns it.
+func (c *call) sendReply(reply *storageapi.QueryReply, buffer []byte) []byte {
+	if c.frame != nil {
+		return c.sendAnswer(reply, buffer)
+	}
+	buffer = reply.AppendTo(buffer[:0])
+	c.request.Reply(buffer)
+	return buffer
 }
 
 func runCall(c call, yield yieldFunc) { c.handle(c, yield) }
@@ -115,7 +142,9 @@ func Start(options Options) *Service {
 			Name: "feeddb_storage_read_refusals_total", Help: "Reads that this node did not serve.",
 		}, []string{"reason"}),
 	}
-	s.handleRead(storageapi.MethodQuery, s.reads, s.handleQuery, maxInlineDelay)
+	s.queryHandler = s.handleQuery
+	s.handleRead(storageapi.MethodQuery, s.reads, s.queryHandler, maxInlineDelay)
+	s.Transport.HandleInParts(storageapi.MethodQueryFrame, s.handleQueryFrame)
 	s.handleRead(storageapi.MethodEntity, s.entityReads, s.handleEntity, 0) // Reads the disk.
 	s.handleInspection(storageapi.MethodDigest, s.computeDigests)
 	s.handleInspection(storageapi.MethodStatus, s.getStatus)
@@ -140,18 +169,22 @@ func (s *Service) Close() {
 
 // handleRead runs a call on its connection's reader if that is less than inlineDelay behind, otherwise on a worker.
 func (s *Service) handleRead(method transport.Method, reads *scheduler[call], handle handlerFunc, inlineDelay time.Duration) {
-	overloadedReply := (&storageapi.QueryReply{Refusal: storageapi.RefusalOverloaded}).AppendTo(nil)
 	s.Transport.Handle(method, func(request *transport.Request) {
-		switch {
-		case request.ReaderDelay < inlineDelay && reads.runInline(call{request: request, handle: handle, isInline: true}, request.ReleaseReader):
-		case reads.submit(call{request: request, handle: handle}):
-		case s.isClosed.Load():
-			request.Reply(new(storageapi.QueryReply).AppendTo(nil))
-		default:
-			s.recordRefusal(errOverloaded)
-			request.Reply(overloadedReply)
+		if request.ReaderDelay >= inlineDelay || !reads.runInline(call{request: request, handle: handle, isInline: true}, request.ReleaseReader) {
+			s.submitRead(reads, call{request: request, handle: handle})
 		}
 	})
+}
+
+// submitRead gives a call to the workers, or else refuses it.
+func (s *Service) submitRead(reads *scheduler[call], c call) {
+	switch {
+	case reads.submit(c):
+	case s.isClosed.Load():
+		c.sendReply(new(storageapi.QueryReply), nil)
+	default:
+		c.sendReply(&storageapi.QueryReply{Refusal: s.recordRefusal(errOverloaded)}, nil)
+	}
 }
 
 func (s *Service) handleInspection(method transport.Method, inspect func(body []byte) ([]byte, error)) {
