@@ -43,7 +43,16 @@ type frameRun struct {
 	inlineUntil    time.Time
 	collected      []byte
 	collectedCount int
-	isEnded        bool // Another run has the remaining queries.
+	isEnded        bool   // Another run has the remaining queries.
+	end            func() // endRun, bound once.
+}
+
+// begin prepares the run of the queries from nextIndex on. It may be inline for inlineTime.
+func (r *frameRun) begin(service *Service, frame *queryFrame, nextIndex int, inlineTime time.Duration) {
+	if r.end == nil {
+		r.end = r.endRun
+	}
+	r.service, r.frame, r.nextIndex, r.inlineUntil = service, frame, nextIndex, time.Now().Add(inlineTime)
 }
 
 var queryFrames = sync.Pool{New: func() any { return new(queryFrame) }}
@@ -55,7 +64,7 @@ func (s *Service) handleQueryFrame(request *transport.Request) {
 		return
 	}
 	frame.request, frame.unsentCount = request, len(frame.Queries)
-	frame.firstRun = frameRun{service: s, frame: frame, inlineUntil: time.Now().Add(maxInlineDelay - request.ReaderDelay), collected: frame.firstRun.collected[:0]}
+	frame.firstRun.begin(s, frame, 0, maxInlineDelay-request.ReaderDelay)
 	frame.firstRun.runQueries()
 	if !frame.isShared {
 		queryFrames.Put(frame)
@@ -83,7 +92,7 @@ func (r *frameRun) runQueries() {
 
 func (r *frameRun) runInline(c call) bool {
 	c.isInline, c.run = true, r
-	return time.Until(r.inlineUntil) > 0 && r.service.reads.runInline(c, r.endRun)
+	return time.Until(r.inlineUntil) > 0 && r.service.reads.runInline(c, r.end)
 }
 
 func (s *Service) submitQueryAfter(delay time.Duration, c call) {
@@ -108,7 +117,8 @@ func (r *frameRun) endRun() {
 		r.frame.request.ReleaseReader()
 	}
 	if r.nextIndex < len(r.frame.Queries) {
-		next := &frameRun{service: r.service, frame: r.frame, nextIndex: r.nextIndex, inlineUntil: time.Now().Add(maxInlineDelay)}
+		next := new(frameRun)
+		next.begin(r.service, r.frame, r.nextIndex, maxInlineDelay)
 		go next.runQueries()
 	}
 }

@@ -24,6 +24,7 @@ type scheduler[T any] struct {
 	longTurns chan struct{} // Holds one element for each long task that is running.
 	longCount atomic.Int32
 	workers   sync.WaitGroup
+	idleTurns sync.Pool // Of *taskTurn[T].
 
 	closeMutex sync.RWMutex
 	closed     bool // Guarded by closeMutex.
@@ -70,35 +71,54 @@ func (s *scheduler[T]) runInline(task T, replaceCaller func()) bool {
 
 func (s *scheduler[T]) startWorker() {
 	s.workers.Go(func() {
+		startWorker := s.startWorker
 		for task := range s.queue {
-			if isLong := s.runTask(task, s.startWorker); isLong {
+			if isLong := s.runTask(task, startWorker); isLong {
 				return
 			}
 		}
 	})
 }
 
+// taskTurn is the state of one running task. It is reused, so that a task allocates no closure.
+type taskTurn[T any] struct {
+	scheduler     *scheduler[T]
+	replaceWorker func()
+	isLong        bool
+	yield         yieldFunc // yieldTurn, bound once.
+}
+
 func (s *scheduler[T]) runTask(task T, replaceWorker func()) (isLong bool) {
-	s.run(task, func() bool {
-		switch {
-		case isLong:
-			<-s.longTurns
-		case s.longCount.Add(1) > maxLongTasks:
-			s.longCount.Add(-1)
-			return false
-		default:
-			isLong = true
-			replaceWorker()
-		}
-		concurrency.Yield()
-		s.longTurns <- struct{}{}
-		return true
-	})
-	if isLong {
+	turn, isReused := s.idleTurns.Get().(*taskTurn[T])
+	if !isReused {
+		turn = &taskTurn[T]{scheduler: s}
+		turn.yield = turn.yieldTurn
+	}
+	defer s.idleTurns.Put(turn)
+	turn.replaceWorker, turn.isLong = replaceWorker, false
+	s.run(task, turn.yield)
+	if turn.isLong {
 		<-s.longTurns
 		s.longCount.Add(-1)
 	}
-	return isLong
+	return turn.isLong
+}
+
+func (t *taskTurn[T]) yieldTurn() bool {
+	s := t.scheduler
+	switch {
+	case t.isLong:
+		<-s.longTurns
+	case s.longCount.Add(1) > maxLongTasks:
+		s.longCount.Add(-1)
+		return false
+	default:
+		t.isLong = true
+		t.replaceWorker()
+	}
+	concurrency.Yield()
+	s.longTurns <- struct{}{}
+	return true
 }
 
 // close waits for the queued tasks.
