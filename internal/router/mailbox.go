@@ -31,6 +31,13 @@ func (m *mailbox[T]) expect(callCount int) {
 	m.expectedCount += callCount
 }
 
+// addOutcome lets the request's own task add an outcome that is not expected.
+func (m *mailbox[T]) addOutcome(outcome T) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.outcomes = append(m.outcomes, outcome)
+}
+
 // deliver returns false if the request of that generation has ended.
 func (m *mailbox[T]) deliver(generation uint64, outcome T, isUrgent bool) bool {
 	m.mutex.Lock()

@@ -118,13 +118,17 @@ func registerTierGauges(registry prometheus.Registerer, top *topTier) {
 func (r *Router) RecordRefusal() { r.metrics.refusedRequests.Add(1) }
 
 func (m *metrics) recordCalls(calls []routing.Call, kind readKind) {
-	m.byKind[kind].calls.Add(uint64(len(calls)))
-	m.calls.Add(uint64(len(calls)))
+	m.countCalls(len(calls), kind)
 	for index := range calls {
 		if purpose := calls[index].Purpose; purpose != routing.PurposePrimary {
 			m.callsByPurpose[purpose].Add(1)
 		}
 	}
+}
+
+func (m *metrics) countCalls(count int, kind readKind) {
+	m.byKind[kind].calls.Add(uint64(count))
+	m.calls.Add(uint64(count))
 }
 
 func (m *metrics) recordAnswer(result *routing.Result, kind readKind, took time.Duration) {

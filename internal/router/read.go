@@ -39,6 +39,8 @@ type Answer struct {
 	mailbox mailbox[*readCall]
 	calls   []*readCall // Those whose outcome gather has received.
 
+	delegation delegation
+
 	replyBytes  int // Of calls.
 	reservation memorybudget.Reservation
 
@@ -48,7 +50,7 @@ type Answer struct {
 	entity     storageapi.EntityRequest
 	rankedPlan query.Plan // The query's plan, with the definition of the profile that is in use.
 	tierSearch tierSearch
-	plan       []byte // The encoded rankedPlan.
+	plan       []byte // The encoded rankedPlan, or empty until a call needs it.
 	encoded    []byte // The call that is being sent.
 
 	reranker    reranking.Reranker
@@ -158,7 +160,7 @@ func (a *Answer) runProfile(read *routing.Read, profile *schema.RankProfile, has
 func (a *Answer) beginProfile(read *routing.Read, profile *schema.RankProfile) {
 	a.rankedPlan = a.query.Plan
 	a.rankedPlan.Profile = *profile
-	a.plan, a.queryID = a.rankedPlan.AppendTo(a.plan[:0]), rand.Uint64()
+	a.plan, a.queryID = a.plan[:0], rand.Uint64()
 	if a.rankedPlan.Caps.IsSet() {
 		read.Caps = &a.rankedPlan.Caps
 	}
@@ -189,15 +191,19 @@ func (a *Answer) completeGather(hasAlternative bool) gatherState {
 // advanceGather passes the outcomes so far to the gather, and sends its next calls.
 // After a large reply it completes the gather outside the event loop, since a viewer's lists may have millions of keys.
 func (a *Answer) advanceGather(hasAlternative bool) (wakeAt time.Time, state gatherState) {
+	if wakeAt, isWaiting := a.resumeDelegation(); isWaiting {
+		return wakeAt, gatherWaiting
+	}
 	state, hasLargeReply := a.receiveOutcomes(hasAlternative)
 	if task := a.mailbox.task; state == gatherWaiting && hasLargeReply && task.IsOnLoop() {
 		return time.Time{}, a.completeGatherOffLoop(hasAlternative)
 	}
 	if state == gatherWaiting {
-		calls, wakeAt, isDone := a.gather.Advance(time.Now())
+		now := time.Now()
+		calls, wakeAt, isDone := a.gather.Advance(now)
 		if !isDone {
 			a.sendCalls(calls)
-			return wakeAt, gatherWaiting
+			return a.delegateCalls(now, wakeAt), gatherWaiting
 		}
 		state = gatherDone
 	}
@@ -212,6 +218,10 @@ func (a *Answer) completeGatherOffLoop(hasAlternative bool) (state gatherState) 
 
 func (a *Answer) receiveOutcomes(hasAlternative bool) (state gatherState, hasLargeReply bool) {
 	for _, call := range a.mailbox.takeOutcomes() {
+		if call.needsOwnCall {
+			a.repeatAlone(call)
+			continue
+		}
 		a.calls = append(a.calls, call)
 		hasLargeReply = hasLargeReply || len(call.body) > largeReplyBytes
 		a.replyBytes += len(call.body)

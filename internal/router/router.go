@@ -65,6 +65,7 @@ type Router struct {
 	waitingWriteCount atomic.Int64
 	writeBytes        atomic.Int64 // The admitted size of the batches in progress.
 	writeRounds       *writeRounds
+	openBatch         atomic.Pointer[readBatch] // The latest batch of reads.
 	// The calls of Write in progress.
 	immediateWriteCount, eventualWriteCount atomic.Int64
 

@@ -30,10 +30,12 @@ const (
 
 // batcher decides when reads call the nodes of the home region. Its fields are guarded by Tracker.mutex.
 type batcher struct {
-	fanOut     int           // The storage nodes of the home region.
-	phase      time.Duration // It differs between regions, whose nodes then do not wake together if they share machines.
-	sendAt     time.Time     // Of the latest batch.
-	lastReadAt time.Time
+	fanOut        int           // The storage nodes of the home region.
+	phase         time.Duration // It differs between regions, whose nodes then do not wake together if they share machines.
+	sendAt        time.Time     // Of the latest batch.
+	lastReadAt    time.Time
+	largestPeer   *Peer  // The home node with the most shards, or nil.
+	demandingRead Gather // Stands for all reads of a batch in chooseRoutes.
 	// Moving averages over the reads.
 	readSpacing  time.Duration
 	callShare    float64 // The share of the nodes that a read calls.
@@ -49,6 +51,13 @@ func choosePhase(shardMap *shardmap.Map, homeRegion string) time.Duration {
 	slices.Sort(regions)
 	regions = slices.Compact(regions)
 	return maxBatchInterval * time.Duration(slices.Index(regions, homeRegion)) / time.Duration(len(regions))
+}
+
+func (b *batcher) addHomeNode(peer *Peer) {
+	b.fanOut++
+	if b.largestPeer == nil || peer.assigned.Len() > b.largestPeer.assigned.Len() {
+		b.largestPeer = peer
+	}
 }
 
 func (b *batcher) recordRead(now time.Time, callShare float64, overlaps bool) {

@@ -40,6 +40,10 @@ type laneSet struct {
 	lossyUntil time.Time
 }
 
+func (t *Tracker) getLaneTimeout() time.Duration {
+	return max(t.queueDelay.getOverdueDelay(), minLaneTimeout)
+}
+
 // assignLane sets the lane of call, which is not avoidedLane.
 func (p *Peer) assignLane(call *Call, avoidedLane int, timeout time.Duration) {
 	index := p.findLane(call.SentAt, avoidedLane, timeout)

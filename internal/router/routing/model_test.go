@@ -79,6 +79,7 @@ type outcomes struct {
 	feeds, completeFeeds, blankFeeds                      int // Of the queries with a viewer.
 	calls                                                 [PurposeRefetch + 1]int
 	maxLatency                                            time.Duration
+	delegatedCalls                                        int
 	good, remoteCalls, divertedLookups                    int // A good answer is complete, and leaves within queryTimeout + 1 ms.
 }
 
@@ -132,6 +133,7 @@ type model struct {
 	eventDueAt         time.Time          // Of the event that is running.
 	sendTimes          map[time.Time]bool // If not nil, it receives those of the calls other than lookups.
 	lastResult         *Result
+	batches            map[time.Time][]*modelQuery // Those that have delegated their calls, by the time of their batch.
 }
 
 type event struct {
@@ -254,9 +256,11 @@ func (m *model) runOneQuery() *Result {
 
 type modelQuery struct {
 	Gather
-	arrival time.Time
-	wakeAt  time.Time
-	isDone  bool
+	arrival      time.Time
+	wakeAt       time.Time
+	isDone       bool
+	delegation   Delegation
+	isDelegating bool // Its batch is not sent yet.
 }
 
 func (m *model) startQuery() {
@@ -287,7 +291,7 @@ func (m *model) startQuery() {
 }
 
 func (m *model) advanceQuery(q *modelQuery) {
-	if q.isDone {
+	if q.isDone || q.isDelegating {
 		return
 	}
 	calls, wakeAt, isDone := q.Advance(m.now)
@@ -313,7 +317,9 @@ func (m *model) advanceQuery(q *modelQuery) {
 			m.sendTimes[m.now] = true
 		}
 	}
-	m.wakeQuery(q, wakeAt.Add(m.timerDelay))
+	if !m.delegateCalls(q) {
+		m.wakeQuery(q, wakeAt.Add(m.timerDelay))
+	}
 }
 
 func (m *model) wakeQuery(q *modelQuery, wakeAt time.Time) {

@@ -391,7 +391,7 @@ func (s *scheduler) assignLane(call, overdue *Call) {
 	if overdue != nil && overdue.Peer == call.Peer {
 		avoidedLane = int(overdue.Lane)
 	}
-	call.Peer.assignLane(call, avoidedLane, max(s.tracker.queueDelay.getOverdueDelay(), minLaneTimeout))
+	call.Peer.assignLane(call, avoidedLane, s.tracker.getLaneTimeout())
 }
 
 func (s *scheduler) allowHedge(how dispatch) bool {

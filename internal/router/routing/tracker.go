@@ -124,10 +124,10 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 			t.replicas[id] = append(t.replicas[id], peer)
 		}
 	}
-	t.batcher.fanOut, t.batcher.phase = 0, choosePhase(shardMap, t.homeRegion)
+	t.batcher.fanOut, t.batcher.largestPeer, t.batcher.phase = 0, nil, choosePhase(shardMap, t.homeRegion)
 	for _, copies := range copiesBySource {
 		if copies[0].region.isHome {
-			t.batcher.fanOut++
+			t.batcher.addHomeNode(copies[0])
 		}
 		for index, peer := range copies {
 			peer.copies, peer.copyIndex = copies, index
@@ -281,6 +281,10 @@ func (t *Tracker) ObserveProbe(peer *Peer, reply *storageapi.HealthReply, sentAt
 func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.recordReply(call, reply, now)
+}
+
+func (t *Tracker) recordReply(call *Call, reply *storageapi.QueryReply, now time.Time) {
 	delay := call.Peer.recordReply(call.SentAt, now, reply.ExecutionTime)
 	if reply.Refusal == storageapi.RefusalNone {
 		call.Peer.recordCoverage(&call.Shards, &reply.Coverage)

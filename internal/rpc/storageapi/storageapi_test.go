@@ -43,6 +43,7 @@ func newExampleMessages() []message {
 		&IncrementsReply{Serving: shard.SetOf(3), Counters: []IncrementedCounter{{Index: 1, Field: 2, Initial: 100, Increments: -50}}},
 		&ExportRequest{Collection: 1, ExcludeStale: true, Position: query.ExportPosition{Shard: 3, ID: []byte("u7"), IsInSet: true, Field: 2, Element: []byte("v1")}},
 		&ExportReply{IsStale: true, Next: query.ExportPosition{Shard: 3, ID: []byte("u7"), Element: []byte("v1")}, Lines: []byte("{}\n")},
+		&QueryFrame{QueryFrameHeader{Shards: shard.SetOf(9), Delay: 5, HasFullLimits: true}, []FramedQuery{{FullLimit: 50, Request: []byte("request")}}},
 		&HealthReply{Coverage: coverage, Now: time.UnixMicro(9)},
 		&EntityRequest{TimeLeft: 5, EntityRead: query.EntityRead{Collection: 1, ID: []byte("v1")}},
 		&EntityRequest{EntityRead: query.EntityRead{ID: []byte("v1"), Fields: []schema.FieldID{3}, HasFields: true, IncludesDeleted: true, Cutoff: -7, HasCutoff: true}},

@@ -40,6 +40,9 @@ func allocateBuffer(size int) []byte {
 	return codec.AllocateUncleared[byte](1 << shift)[:size]
 }
 
+// CopyReply returns a copy of data that may be passed to Release.
+func CopyReply(data []byte) []byte { return append(allocateBuffer(len(data))[:0], data...) }
+
 // Release recycles a reply. Calling it is optional. Nothing may refer to the buffer afterwards.
 func Release(buffer []byte) {
 	shift := bits.TrailingZeros(uint(cap(buffer)))
