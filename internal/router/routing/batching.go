@@ -15,6 +15,10 @@ import (
 const (
 	minBatchInterval = maxBatchInterval / 8
 	maxBatchInterval = 8 * time.Millisecond
+	// A busy region doubles maxBatchInterval once its routers together would put minLongBatchCalls into each node's batch. That halves
+	// the wakeups of its nodes and the socket writes of its routers, and adds 4 ms to the mean read. A quiet region has the processors to spare.
+	longBatchInterval = 2 * maxBatchInterval
+	minLongBatchCalls = 12
 	// The interval is at most batchIntervalPerNode for each storage node, since few nodes are cheap to wake.
 	batchIntervalPerNode = 450 * time.Microsecond
 	// A batch of over maxCallsPerNode saves little, and is a queue on every node.
@@ -33,6 +37,7 @@ type batcher struct {
 	fanOut        int           // The storage nodes of the home region.
 	phase         time.Duration // It differs between regions, whose nodes then do not wake together if they share machines.
 	sendAt        time.Time     // Of the latest batch.
+	routerCount   int           // In the home region. Each is assumed to have this router's load.
 	lastReadAt    time.Time
 	largestPeer   *Peer  // The home node with the most shards, or nil.
 	demandingRead Gather // Stands for all reads of a batch in chooseRoutes.
@@ -42,7 +47,7 @@ type batcher struct {
 	overlapShare float64
 }
 
-// choosePhase spreads the regions of shardMap over maxBatchInterval.
+// choosePhase spreads the regions of shardMap over maxBatchInterval, and over longBatchInterval.
 func choosePhase(shardMap *shardmap.Map, homeRegion string) time.Duration {
 	regions := []string{homeRegion}
 	for _, node := range shardMap.Nodes {
@@ -50,7 +55,8 @@ func choosePhase(shardMap *shardmap.Map, homeRegion string) time.Duration {
 	}
 	slices.Sort(regions)
 	regions = slices.Compact(regions)
-	return maxBatchInterval * time.Duration(slices.Index(regions, homeRegion)) / time.Duration(len(regions))
+	index := time.Duration(slices.Index(regions, homeRegion))
+	return maxBatchInterval*index/time.Duration(len(regions)) + maxBatchInterval*(index%2)
 }
 
 func (b *batcher) addHomeNode(peer *Peer) {
@@ -80,6 +86,9 @@ func (b *batcher) chooseInterval() time.Duration {
 	if b.fanOut < minBatchedFanOut || b.overlapShare < minReadOverlap || scaleDuration(callSpacing, minCallsPerNode) > interval {
 		return 0
 	}
+	if interval == maxBatchInterval && minLongBatchCalls*callSpacing <= time.Duration(b.routerCount)*interval {
+		return longBatchInterval
+	}
 	return interval
 }
 
@@ -92,10 +101,13 @@ func (b *batcher) joinBatch(now, latest time.Time) time.Time {
 		}
 		b.sendAt = now.Add(interval - (time.Duration(now.UnixNano())+b.phase)%interval)
 	}
-	if b.sendAt.After(latest) {
-		return now
+	if !b.sendAt.After(latest) {
+		return b.sendAt
 	}
-	return b.sendAt
+	if halfway := b.sendAt.Add(-maxBatchInterval); halfway.After(now) && !halfway.After(latest) {
+		return halfway
+	}
+	return now
 }
 
 // batchState is a read's part in the batches.
@@ -121,7 +133,7 @@ func (g *Gather) getBatchTime(now time.Time) time.Time {
 	g.batchTime = now
 	if !t.policy.NoBatching {
 		t.batcher.recordRead(now, callShare, t.Admission.reads.inProgress.Load() > g.weight)
-		g.batchTime = t.batcher.joinBatch(now, selectEarlier(now.Add(g.Timeout/4), g.Start.Add(g.Timeout*5/8)))
+		g.batchTime = t.batcher.joinBatch(now, selectEarlier(now.Add(g.Timeout/3), g.Start.Add(g.Timeout*5/8)))
 	}
 	return g.batchTime
 }

@@ -82,3 +82,21 @@ func TestUnprovenFeedsScatterInBatches(t *testing.T) {
 		t.Errorf("%v; the calls other than lookups left at %d times, expected one for each batch", result, len(m.sendTimes))
 	}
 }
+
+func TestOnlyBusyRegionHasLongBatches(t *testing.T) {
+	for _, testCase := range []struct {
+		routerCount               int
+		rate                      float64
+		allowedWait, expectedWait time.Duration
+	}{
+		{2, 400, 16 * ms, maxBatchInterval},
+		{2, 1500, 16 * ms, longBatchInterval},
+		{8, 400, 16 * ms, longBatchInterval},
+		{2, 1500, 10 * ms, 10 * ms},
+	} {
+		_, longestWait := offerReads(&batcher{fanOut: 32, routerCount: testCase.routerCount}, 1, 2000, testCase.rate, testCase.allowedWait, true)
+		if longestWait.Round(ms) != testCase.expectedWait {
+			t.Errorf("%+v: the longest wait is %v", testCase, longestWait)
+		}
+	}
+}
