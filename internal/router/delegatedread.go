@@ -164,7 +164,7 @@ func (a *Answer) adoptCalls(read *delegatedRead) {
 		call.recordEmptyReply(&combined.empty, combined.finishedAt)
 		a.adoptCall(call, true)
 	}
-	a.mailbox.expect(read.pendingCount)
+	a.mailbox.expectDisjoint(read.pendingCount)
 }
 
 func (a *Answer) adoptCall(call *readCall, hasOutcome bool) {

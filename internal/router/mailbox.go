@@ -31,6 +31,13 @@ func (m *mailbox[T]) expect(callCount int) {
 	m.expectedCount += callCount
 }
 
+// expectDisjoint is expect for calls that replace none of those that are pending.
+func (m *mailbox[T]) expectDisjoint(callCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.expectedCount += callCount
+}
+
 // addOutcome lets the request's own task add an outcome that is not expected.
 func (m *mailbox[T]) addOutcome(outcome T) {
 	m.mutex.Lock()

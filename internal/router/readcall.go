@@ -2,6 +2,7 @@ package router
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,7 +43,11 @@ func (a *Answer) sendCalls(calls []routing.Call) {
 	if a.query != nil {
 		a.lists.partitionLists(a.getViewerLists(), &a.query.Plan, calls, a.gather.ShardCount)
 	}
-	a.mailbox.expect(len(calls))
+	if replacesAnother := func(call routing.Call) bool { return call.Purpose != routing.PurposePrimary }; a.gather.HasViewer || slices.ContainsFunc(calls, replacesAnother) {
+		a.mailbox.expect(len(calls))
+	} else {
+		a.mailbox.expectDisjoint(len(calls))
+	}
 	a.router.metrics.recordCalls(calls, a.getKind())
 	for index := range calls {
 		a.sendCall(&calls[index], index)
