@@ -2,6 +2,7 @@ package readservice
 
 import (
 	"errors"
+	"log/slog"
 	"runtime"
 	"sync/atomic"
 	"testing"
@@ -59,7 +60,7 @@ func startService(t *testing.T, node *uncachedNode) *transport.Transport {
 	endpoint, err := transport.New(transport.Options{Self: self, Resolve: func(shardmap.NodeID) (shardmap.Node, bool) { return self, true }})
 	assertion.RequireNoError(t, err)
 	t.Cleanup(func() { assertion.RequireNoError(t, endpoint.Close()) })
-	t.Cleanup(Start(Options{Transport: endpoint, ShardCount: 1, Replica: node, GetStore: func() Store { return node }}).Close)
+	t.Cleanup(Start(Options{Transport: endpoint, Logger: slog.New(slog.DiscardHandler), ShardCount: 1, Replica: node, GetStore: func() Store { return node }}).Close)
 	self.Address = endpoint.Address()
 	endpoint.Start()
 	return endpoint
