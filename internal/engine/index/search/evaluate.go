@@ -39,30 +39,6 @@ type scoredRow struct {
 	sourcePosition, valueRank uint16
 }
 
-// readRow copies a row to the end of the batch, and returns nil if the slot is free.
-func (s *searcher) readRow(slot entity.Slot) *scoredRow {
-	row := s.rows[s.rowCount]
-	if row == nil {
-		row = s.allocateRow()
-	}
-	row.slot, row.template = slot, nil
-	if !s.layout.ReadRow(slot, &row.Row) {
-		return nil
-	}
-	return row
-}
-
-func (s *searcher) allocateRow() *scoredRow {
-	row := s.rowPool.allocate()
-	if s.layout.WordCount <= len(row.wordMemory) {
-		row.Words = row.wordMemory[:s.layout.WordCount]
-	} else {
-		s.layout.ResizeRow(&row.Row)
-	}
-	s.rows[s.rowCount] = row
-	return row
-}
-
 // readMatchingRow is readRow, but also returns nil for a row that fails a filter on a fixed-width field.
 func (s *searcher) readMatchingRow(slot entity.Slot) *scoredRow {
 	row := s.readRow(slot)
@@ -76,32 +52,9 @@ func (s *searcher) readMatchingRow(slot entity.Slot) *scoredRow {
 	return row
 }
 
-// keepRow adds the result of readMatchingRow to the batch. Its boost is at most maxBoost.
-func (s *searcher) keepRow(row *scoredRow, maxBoost float64, pending checks) {
-	row.boost, row.pending, s.sums[s.rowCount] = maxBoost, pending, s.scorer.Sum(row.Words)
-	s.rowCount++
-}
-
-// scoreRows sets the base scores of the batch, and returns its rows that can reach the result.
-func (s *searcher) scoreRows() []*scoredRow {
-	sums, count := s.sums[:s.rowCount], 0
-	s.scorer.ReplaceWithSumTerms(sums)
-	for index, sumTerm := range sums {
-		row := s.rows[index]
-		row.baseScore = sumTerm + s.scorer.ComputeTimeTerm(&row.Row)
-		if row.baseScore+row.boost >= s.top.threshold {
-			if count < index {
-				s.rows[count], s.rows[index] = row, s.rows[count]
-			}
-			count++
-		}
-	}
-	return s.rows[:count]
-}
-
 // evaluateRows empties the batch, and adds the rows that belong there to the result.
 func (s *searcher) evaluateRows() {
-	rows := s.scoreRows()
+	rows := s.takeRows(s.top.threshold)
 	for _, row := range rows {
 		if row.template == nil || row.pending != 0 {
 			s.store.PrefetchRecord(row.Record, s.usedRecordBytes)
@@ -123,7 +76,6 @@ func (s *searcher) evaluateRows() {
 			rows[index] = top.insert(score, row)
 		}
 	}
-	s.rowCount = 0
 	if s.isComposed {
 		s.updateThreshold()
 	}

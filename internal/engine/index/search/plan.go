@@ -1,7 +1,6 @@
 package search
 
 import (
-	"iter"
 	"math"
 	"slices"
 
@@ -131,7 +130,7 @@ func (s *searcher) planFilters(plan *segmentPlan, filters []condition) bool {
 			plan.pending |= checkFilters
 		default:
 			values := s.newClause(isNegated)
-			s.addTermLists(values, plan, filter)
+			s.finder.addTermLists(values, plan, filter)
 			if !plan.addClause(values) {
 				return false
 			}
@@ -144,51 +143,9 @@ func isScanCheaper(nanoseconds int, candidateCount float64) bool {
 	return candidateCount*candidateNanoseconds < float64(nanoseconds)
 }
 
-// addTermLists adds the lists of a condition's keys to a clause.
-func (s *searcher) addTermLists(added *clause, plan *segmentPlan, condition *condition) {
-	for _, list := range s.findLists(plan, condition) {
-		added.lists = append(added.lists, list)
-	}
-}
-
-// findLists iterates over the keys of a condition that findTerms finds, with their lists.
-func (s *searcher) findLists(plan *segmentPlan, condition *condition) iter.Seq2[uint64, segment.List] {
-	return func(yield func(uint64, segment.List) bool) {
-		terms := s.findTerms(plan, condition)
-		for _, term := range terms {
-			plan.segment.PrefetchList(term)
-		}
-		for index, term := range terms {
-			if !yield(s.termKeys[index], plan.segment.List(term)) {
-				return
-			}
-		}
-	}
-}
-
 func (p *segmentPlan) isSkipped(key uint64) bool {
 	_, found := slices.BinarySearch(p.skippedTerms, key)
 	return found
-}
-
-// findTerms returns the dictionary entries of a condition's keys, except skipped ones. The result is valid until the next call.
-func (s *searcher) findTerms(plan *segmentPlan, condition *condition) []*segment.Term {
-	target, field, terms := plan.segment.Segment, condition.field.ID, s.terms[:0]
-	plan.lookupCount, s.termKeys = plan.lookupCount+condition.keys.Len(), s.termKeys[:0]
-	s.timer.chargeTime(condition.keys.Len() * lookupNanoseconds)
-	for keys := range slices.Chunk(condition.keys, 8*2*maxBatchLength) {
-		for index := range keys.Len() {
-			target.PrefetchTerm(entity.TermKey(field, keys.At(index)))
-		}
-		for index := range keys.Len() {
-			key := entity.TermKey(field, keys.At(index))
-			if term := target.FindTerm(key); term != nil && (len(plan.skippedTerms) == 0 || !plan.isSkipped(key)) {
-				terms, s.termKeys = append(terms, term), append(s.termKeys, keys.At(index))
-			}
-		}
-	}
-	s.terms = terms
-	return terms
 }
 
 // planRange adds the buckets that a filter on a number or timestamp overlaps, or the complement of
@@ -293,7 +250,7 @@ func (s *searcher) queueSource(plan *segmentPlan, source *condition) bool {
 	if !source.field.HasTerms() || s.sources.keyCount > maxEnumeratedKeys || isScanCheaper(source.keys.Len()*lookupNanoseconds, matchCount) {
 		return false
 	}
-	terms := s.findTerms(plan, source)
+	terms := s.finder.findTerms(plan, source)
 	if maxListCost := plan.segment.WordCount() * postingNanoseconds; isScanCheaper(len(terms)*maxListCost/8, matchCount) {
 		cost := 0
 		for _, term := range terms {

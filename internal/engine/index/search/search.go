@@ -50,12 +50,8 @@ type searcher struct {
 	keys           []uint64
 	hitFormat      entity.HitFormat
 
-	// The batch that is being evaluated.
-	slots    []entity.Slot
-	rowCount int
-	rows     [maxBatchLength]*scoredRow // From rowCount on, nil or reusable.
-	sums     [maxBatchLength]float64    // Of rows.
-	rowPool  pool[scoredRow]
+	slots []entity.Slot // Of the batch that is being evaluated.
+	rowBatch
 
 	sources sourceSet
 	headState
@@ -187,9 +183,8 @@ func (s *searcher) prepareSearch(limit int) bool {
 		threshold = s.scope.MinScore
 	}
 	s.top.reset(s.store, s.limit, threshold)
-	s.rowPool.reset()
-	clear(s.rows[:])
-	s.slots, s.rowCount, s.candidateCount, s.rejectedCount = s.slots[:0], 0, 0, 0
+	s.resetRows(s.layout, &s.scorer)
+	s.slots, s.candidateCount, s.rejectedCount = s.slots[:0], 0, 0
 	s.isComposed = s.plan.IsComposed()
 	if s.isComposed {
 		return s.prepareGroups() && s.prepareFilters()

@@ -26,7 +26,7 @@ type traversal struct {
 	cursors  pool[cursor]
 	sumScans pool[sumScan]
 	terms    []*segment.Term
-	termKeys []uint64 // Of the last result of findTerms, as its condition has them.
+	finder   termFinder
 	// A candidate waits in proposed until no task has a higher bound. Then, unless it is excluded,
 	// it waits in eligible until there are enough to fill the result.
 	proposed proposals
@@ -132,6 +132,7 @@ func (s *searcher) beginTraversal() {
 func (s *searcher) resetTraversal() {
 	s.queue, s.tasks, s.eligible = s.queue[:0], s.tasks[:0], s.eligible[:0]
 	s.scannedCount, s.selectedCount, s.earlierCount = 0, 0, s.candidateCount
+	s.finder.timer = &s.timer
 	s.proposed.reset()
 	s.plans.reset()
 	s.clauses.reset()
