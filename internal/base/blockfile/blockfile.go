@@ -25,6 +25,8 @@ const (
 	// A step of writeStepBytes takes about 50 µs, and one of readStepBytes is hashed while it is in the processor's cache.
 	writeStepBytes = 64 << 10
 	readStepBytes  = 256 << 10
+	// readAheadBytes keeps the disk busy while blocks are decoded. Readers go through a file roughly in order.
+	readAheadBytes = 32 << 20
 )
 
 // Block refers to a part of a file.
@@ -106,6 +108,11 @@ func NewMalformedError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", codec.ErrMalformed, fmt.Sprintf(format, arguments...))
 }
 
+// prefetcher is a file that can start to read a range into the page cache.
+type prefetcher interface {
+	Prefetch(offset, length int64) error
+}
+
 // Reader reads one file. It is safe for concurrent use.
 type Reader struct {
 	source    io.ReaderAt
@@ -153,6 +160,9 @@ func (r *Reader) readInto(destination []byte, block Block) error {
 	var hash xxh3.Hasher
 	offset := block.Offset
 	for step := range slices.Chunk(destination, readStepBytes) {
+		if source, ok := r.source.(prefetcher); ok {
+			_ = source.Prefetch(offset+readAheadBytes, int64(len(step))) // It is only a hint.
+		}
 		if count, err := r.source.ReadAt(step, offset); count < len(step) {
 			return fmt.Errorf("read %d bytes at offset %d: %w", len(step), offset, err)
 		}

@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
@@ -84,7 +85,10 @@ func (w *writer) changesOnlyCounters(store *entity.Store) bool {
 // Put adds an entity or atomically replaces all of its values. values is indexed by FieldID;
 // an empty or missing element is absent, or 0 for a counter. Put keeps neither argument.
 // blobs is indexed like values, and each nonzero element takes the place of that value.
-func (x *Index) Put(id []byte, values []schema.Value, blobs ...Blob) {
+func (x *Index) Put(id []byte, values []schema.Value, blobs ...Blob) { x.put(nil, id, values, blobs) }
+
+// put leaves the ranking of an entity to bulk, if that is not nil and takes it.
+func (x *Index) put(bulk *BulkLoad, id []byte, values []schema.Value, blobs []Blob) {
 	w := x.beginWrite(id)
 	defer w.finish()
 	if !w.handle.Exists {
@@ -93,8 +97,9 @@ func (x *Index) Put(id []byte, values []schema.Value, blobs ...Blob) {
 	change := &w.change
 	w.encoded = change.Layout.Encode(w.encoded[:0], change.Words, id, values, blobs...)
 	isNew := !w.handle.Exists
-	if isNew {
-		w.handle.AllocateSlot()
+	var deferred []*indexedProfile
+	if isNew && w.handle.AllocateSlot() && bulk != nil {
+		deferred = bulk.addSlot(w.handle.Slot)
 	}
 	change.Layout.StoreExactStates(w.handle.Slot, values, change.Words)
 	if !isNew && w.changesOnlyCounters(x.store) {
@@ -106,7 +111,7 @@ func (x *Index) Put(id []byte, values []schema.Value, blobs ...Blob) {
 		change.Record = change.Record.WithBlobs()
 	}
 	for _, profile := range w.profiles {
-		if profile.Insert(change) {
+		if !slices.Contains(deferred, profile) && profile.Insert(change) {
 			w.unflushed = append(w.unflushed, profile)
 		}
 	}

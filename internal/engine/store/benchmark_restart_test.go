@@ -3,8 +3,10 @@ package store
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/base/resourceusage"
 	"github.com/feeddb/feeddb/internal/lab/workload"
+	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"golang.org/x/sync/errgroup"
 )
@@ -111,6 +114,45 @@ func BenchmarkRestart(b *testing.B) {
 	if count := s.CountEntities(); count < *itemCountFlag*9/10 {
 		b.Errorf("%d entities after the restart, expected about %d", count, *itemCountFlag)
 	}
+	b.ReportMetric(float64(resourceusage.ReadResidentBytes())/float64(s.CountEntities()), "resident-B/item")
+	assertion.RequireNoError(b, s.Close())
+}
+
+// BenchmarkInstallSnapshots measures an empty store that installs every shard of the result of BenchmarkPrepareRestart, one at a time
+// like a node. The snapshots stay in the directory, for later runs. Run it with -benchtime 1x.
+func BenchmarkInstallSnapshots(b *testing.B) {
+	options := newRestartOptions(b)
+	getPath := func(id shard.ID) string { return filepath.Join(*directoryFlag, fmt.Sprint("snapshot-", id)) }
+	if _, err := os.Stat(getPath(0)); err != nil {
+		source, err := Open(options)
+		assertion.RequireNoError(b, err)
+		measurePhase(b, "sent-item", func() int {
+			assertion.RequireNoError(b, runOnShards(options.ShardCount, func(id shard.ID) error {
+				file, err := os.Create(getPath(id))
+				if err == nil {
+					_, err = source.WriteSnapshot(id, file)
+				}
+				return errors.Join(err, file.Close())
+			}))
+			return *itemCountFlag
+		})
+		assertion.RequireNoError(b, source.Close())
+		return
+	}
+	options.Directory = b.TempDir()
+	s, err := Open(options)
+	assertion.RequireNoError(b, err)
+	measurePhase(b, "installed-item", func() int {
+		start := time.Now()
+		for id := range shard.ID(options.ShardCount) {
+			file, err := os.Open(getPath(id))
+			assertion.RequireNoError(b, err)
+			_, err = s.InstallSnapshot(id, file)
+			assertion.RequireNoError(b, errors.Join(err, file.Close()))
+		}
+		b.ReportMetric(time.Since(start).Seconds(), "install-s")
+		return s.CountEntities()
+	})
 	b.ReportMetric(float64(resourceusage.ReadResidentBytes())/float64(s.CountEntities()), "resident-B/item")
 	assertion.RequireNoError(b, s.Close())
 }

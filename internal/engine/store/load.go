@@ -50,7 +50,7 @@ func (s *Store) rebuildIndexes() error {
 		collectionIndex.BeginLoad()
 	}
 	start := time.Now()
-	err := runOnShards(len(s.shards), func(id shard.ID) error { return s.shards[id].indexStoredEntities(runtime.GOMAXPROCS(0)) })
+	err := runOnShards(len(s.shards), func(id shard.ID) error { return s.shards[id].indexStoredEntities(nil) })
 	readAt := time.Now()
 	for _, collectionIndex := range s.listIndexes() {
 		collectionIndex.FinishLoad()
@@ -62,10 +62,10 @@ func (s *Store) rebuildIndexes() error {
 }
 
 // loadStoredState rebuilds the shard's memory from Pebble. The indexes must hold none of its entities.
-func (s *shardState) loadStoredState(workerCount int) error {
+func (s *shardState) loadStoredState(bulk bulkLoads) error {
 	err := s.loadMetadata()
 	if err == nil {
-		err = s.indexStoredEntities(workerCount)
+		err = s.indexStoredEntities(bulk)
 	}
 	if err != nil {
 		return err
@@ -96,8 +96,8 @@ func (s *shardState) loadMetadata() error {
 	return s.loadMarker()
 }
 
-func (s *shardState) indexStoredEntities(workerCount int) error {
-	digest, err := s.loadEntities(workerCount)
+func (s *shardState) indexStoredEntities(bulk bulkLoads) error {
+	digest, err := s.loadEntities(bulk)
 	s.latestFrozenWrite = s.latestLoadedWrite
 	if err != nil {
 		return err

@@ -2,20 +2,50 @@ package store
 
 import (
 	"errors"
+	"runtime"
 	"sync"
 
 	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/engine/index"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"golang.org/x/sync/errgroup"
 )
 
 const loadBatchBytes = 32 << 10
 
+// bulkLoads has an element for each collection of a store that is in use, or none while all indexes are being rebuilt.
+type bulkLoads []*index.BulkLoad
+
+func (c *collections) beginBulkLoads() bulkLoads {
+	bulk := make(bulkLoads, len(c.indexes))
+	for id, held := range c.indexes {
+		if held != nil {
+			bulk[id] = held.BeginBulkLoad()
+		}
+	}
+	return bulk
+}
+
+// hasIndex is false for a collection that a newer catalog has added.
+func (b bulkLoads) hasIndex(target collection) bool {
+	return int(target.ID) < len(b) && b[target.ID] != nil && b[target.ID].Index == target.index
+}
+
+func (b bulkLoads) finish() {
+	for _, load := range b {
+		if load != nil {
+			load.Finish()
+		}
+	}
+}
+
 // entityLoader rebuilds what a shard keeps in memory of its entities. Indexing a record takes several
 // times as long as reading it, so other goroutines do that, in batches.
 type entityLoader struct {
 	shard  *shardState
+	bulk   bulkLoads
 	mutex  sync.Mutex // Guards digest and shard.
 	digest crdt.Int128
 }
@@ -31,10 +61,10 @@ type loadBatch struct {
 var loadBatchPool = sync.Pool{New: func() any { return new(loadBatch) }}
 
 // loadEntities returns the digest of the stored entities.
-func (s *shardState) loadEntities(workerCount int) (crdt.Int128, error) {
+func (s *shardState) loadEntities(bulk bulkLoads) (crdt.Int128, error) {
 	var workers errgroup.Group
-	workers.SetLimit(workerCount)
-	loader, batch := &entityLoader{shard: s}, loadBatchPool.Get().(*loadBatch)
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	loader, batch := &entityLoader{shard: s, bulk: bulk}, loadBatchPool.Get().(*loadBatch)
 	startBatch := func(full *loadBatch) { workers.Go(func() error { return loader.indexBatch(full) }) }
 	err := s.store.scanRecords(s.stored, keyspaceEntity.computeBounds(s.id), func(key, value []byte) error {
 		batch.records = codec.AppendBytes(codec.AppendBytes(batch.records, key[keyPrefixSize:]), value)
@@ -52,6 +82,7 @@ func (s *shardState) loadEntities(workerCount int) (crdt.Int128, error) {
 // indexBatch adds the batch's entities and releases it.
 func (l *entityLoader) indexBatch(batch *loadBatch) error {
 	defer loadBatchPool.Put(batch)
+	defer concurrency.Yield() // The store may be serving other shards.
 	s, decoder, reader := l.shard, &batch.decoder, codec.NewReader(batch.records)
 	*decoder = entityDecoder{collections: s.store.collections.Load(), shard: s.id, shardCount: s.store.options.ShardCount, entity: decoder.entity}
 	batch.records = batch.records[:0]
@@ -77,15 +108,18 @@ func (l *entityLoader) indexBatch(batch *loadBatch) error {
 // loadEntity adds an entity that has no outline, and is not among the deleted or unindexed ones.
 func (l *entityLoader) loadEntity(indexer *entityIndexer, target *entityReference, entity *crdt.Entity) (isVisible bool) {
 	s := l.shard
+	selected := s.selectIndex(target.collection, entity)
 	if isLargeEntity(entity) {
 		created := indexer.newOutline(s, target, entity)
 		l.mutex.Lock()
 		s.addOutline(target.key, created)
 		l.mutex.Unlock()
+	} else if selected == target.index && l.bulk.hasIndex(target.collection) {
+		l.bulk[target.ID].Put(target.id, indexer.collectValues(target.collection, entity))
 	} else {
 		indexer.putEntity(s, target, entity)
 	}
-	if s.selectIndex(target.collection, entity) == target.index {
+	if selected == target.index {
 		return true
 	}
 	l.mutex.Lock()

@@ -144,6 +144,8 @@ func (s *Store) DropShard(id shard.ID) error {
 
 // replaceShard ingests tables that replace every keyspace of a shard, and rebuilds its memory.
 func (s *Store) replaceShard(state *shardState, tables *tableWriter) error {
+	bulk := s.collections.Load().beginBulkLoads()
+	defer bulk.finish() // Without the locks, so that checkpoints go on.
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
 	if err := s.saveCatalog(); err != nil {
@@ -164,5 +166,5 @@ func (s *Store) replaceShard(state *shardState, tables *tableWriter) error {
 	if err := state.releaseOutlines(); err != nil {
 		return s.recordFailure(err)
 	}
-	return s.recordFailure(state.loadStoredState(1))
+	return s.recordFailure(state.loadStoredState(bulk))
 }

@@ -107,14 +107,34 @@ func (x *counterIndex) recordCounter(slot Slot, previous, next int64) {
 	}
 }
 
+// thresholdSteps has for each magnitude the number of thresholds that all its values reach, and the only one that some may.
+var thresholdSteps = func() (steps [64]struct {
+	reachedCount int
+	next         int64
+}) {
+	for magnitude := range steps {
+		step := &steps[magnitude]
+		for step.reachedCount < len(counterThresholds)-1 && findMagnitude(counterThresholds[step.reachedCount]) < magnitude {
+			step.reachedCount++
+		}
+		step.next = counterThresholds[step.reachedCount]
+	}
+	return steps
+}()
+
 // indexBlock sets the bits of the slotsPerBlock slots from first, whose rows have just been loaded.
 func (f *Field) indexBlock(layout *Layout, first Slot) {
 	var slotsByCount [len(counterThresholds) + 1]uint64 // By the number of thresholds that their counters reach.
+	found := uint64(0)
 	for offset := range Slot(slotsPerBlock) {
-		value := layout.LoadCounter(first+offset, f)
-		f.recordMagnitude(first, value)
-		slotsByCount[f.countThresholds(value)] |= 1 << offset
+		value := int64(*layout.rows.Word(first+offset, headerWords+f.Position))
+		magnitude := findMagnitude(value)
+		step := &thresholdSteps[magnitude]
+		_, isBelow := bits.Sub64(uint64(value)^1<<63, uint64(step.next)^1<<63, 0) // A branch would be mispredicted.
+		slotsByCount[min(step.reachedCount+1-int(isBelow), len(f.thresholds))] |= 1 << offset
+		found |= 1 << magnitude
 	}
+	*f.groupMagnitudes.Word(first / GroupSlots) |= found
 	below := uint64(0)
 	for threshold, limit := range f.thresholds {
 		below |= slotsByCount[threshold]

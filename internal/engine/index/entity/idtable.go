@@ -2,6 +2,7 @@ package entity
 
 import (
 	"iter"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -117,16 +118,42 @@ func (t *idTable) findSharedEntries(hash uint32) []directoryEntry {
 	return current[index&^(count-1):][:count]
 }
 
+func (t *idTable) createFirstPage(pool *pagePool) {
+	initial := make(directory, 1)
+	initial[0].page.Store(pool.allocate())
+	t.directory.Store(&initial)
+}
+
 func (t *idTable) insert(pool *pagePool, hash uint32, slot Slot) {
 	if t.directory.Load() == nil {
-		initial := make(directory, 1)
-		initial[0].page.Store(pool.allocate())
-		t.directory.Store(&initial)
+		t.createFirstPage(pool)
 	}
-	for t.findSharedEntries(hash)[0].count == maxPageEntries {
+	first := &t.findSharedEntries(hash)[0]
+	for ; first.count == maxPageEntries; first = &t.findSharedEntries(hash)[0] {
 		t.splitPage(pool, hash)
 	}
-	t.findSharedEntries(hash)[0].insert(newIDEntry(hash, slot))
+	first.insert(newIDEntry(hash, slot))
+}
+
+// reserve gives a table without pages those that inserting entries would, while they are empty and cheap to split.
+func (t *idTable) reserve(pool *pagePool, entries []uint64) {
+	maxDepth := bits.Len(uint(2 * len(entries) / maxPageEntries))
+	ends := make([]int, 1+1<<maxDepth) // The number of entries below each value of the top maxDepth bits.
+	for _, entry := range entries {
+		ends[1+entry>>(64-maxDepth)]++
+	}
+	for prefix := range 1 << maxDepth {
+		ends[prefix+1] += ends[prefix]
+	}
+	t.createFirstPage(pool)
+	for prefix := 0; prefix < 1<<maxDepth; {
+		hash := uint32(prefix << (32 - maxDepth))
+		if width := 1 << (maxDepth - int(t.findEntry(hash).depth)); width > 1 && ends[prefix+width]-ends[prefix] > maxPageEntries {
+			t.splitPage(pool, hash)
+		} else {
+			prefix += width
+		}
+	}
 }
 
 func (e *directoryEntry) insert(entry uint64) {

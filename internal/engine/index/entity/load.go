@@ -9,6 +9,7 @@ import (
 	"github.com/feeddb/feeddb/internal/base/blockfile"
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/base/offheap"
+	"github.com/feeddb/feeddb/internal/base/prefetch"
 	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"golang.org/x/sync/errgroup"
@@ -31,10 +32,11 @@ type storeLoader struct {
 // chunkLoader is the memory of one goroutine of a storeLoader.
 type chunkLoader struct {
 	*storeLoader
-	data          []byte
-	records       allocator
-	idEntries     []uint64
-	stripeIndexes []uint8
+	data            []byte
+	records         allocator
+	idEntries       []uint64
+	stripeIndexes   []uint8
+	hasManyKeywords bool // The last record exceeds ValueLimits.Counts.
 }
 
 // Load fills a new store with saved, whose fields are its first ones. Every entity keeps its slot, and no entity
@@ -63,7 +65,7 @@ func (s *Store) Load(reader *blockfile.Reader, saved *SavedStore) (emptySlot Slo
 	}
 	s.growTables(saved.SlotCount + slotsPerBlock)
 	s.collectFreeSlots(saved.SlotCount)
-	return saved.SlotCount, runInParallel(stripeCount, func() func(int) error { return l.loadStripe })
+	return saved.SlotCount, runInParallel(stripeCount, func() func(int) error { return (&stripeLoader{storeLoader: l}).loadStripe })
 }
 
 // CheckFields returns an error unless NewStore accepts fields with the FieldCounts.
@@ -129,45 +131,64 @@ func (c *chunkLoader) loadEntity(reader *codec.Reader, layout *Layout, slot Slot
 	for _, field := range c.decayedCounters {
 		copy(field.viewExactState(slot), reader.Raw(decay.CounterSize))
 	}
-	if !layout.isWellFormed(record, row[headerWords:]) {
+	if !c.checkRecord(layout, record, row[headerWords:]) {
 		reader.Failf("the record of slot %d is malformed", slot)
 		return
 	}
 	reference := c.records.allocate(&c.arena, len(record))
 	copy(c.Record(reference), record)
 	row[stateColumn] = uint64(reference)
-	c.recordValueCounts(slot, record)
+	if c.hasManyKeywords {
+		c.recordValueCounts(slot, record)
+	}
 	stripeIndex, hash := c.hashID(record.ID())
 	c.idEntries, c.stripeIndexes = append(c.idEntries, newIDEntry(hash, slot)), append(c.stripeIndexes, stripeIndex)
 }
 
-// isWellFormed reports whether readers, which check nothing, stay within record.
-func (l *Layout) isWellFormed(record Record, words []uint64) bool {
-	if measureRecord(record) != len(record) {
+// checkRecord reports whether readers, which check nothing, stay within record. It also sets hasManyKeywords.
+func (c *chunkLoader) checkRecord(layout *Layout, record Record, words []uint64) bool {
+	idLength, offset := readCheckedLength(record, 0)
+	valueCount, offset := readCheckedLength(record, offset+idLength)
+	if valueCount > len(layout.recordFields) {
 		return false
 	}
-	for position, body := range record.values() {
-		if position >= len(l.recordFields) || l.recordFields[position].Type == schema.TypeKeywords && !isKeywordList(body) {
+	limits, scoreTimeCount := c.LoadValueLimits(), 0
+	c.hasManyKeywords = false
+	for position := range valueCount {
+		length, start := readCheckedLength(record, offset)
+		if offset = start + max(length-1, 0); offset > len(record) {
 			return false
 		}
-	}
-	for index := range l.RangeFields {
-		if field := &l.Fields[l.RangeFields[index].ID]; field.scoreTime != nil && extractScoreTimeFlag(words[field.Position]) != 0 {
-			if body, isPresent := record.Body(field.scoreTime); !isPresent || len(body) != 8 {
+		switch field := &layout.recordFields[position]; field.Type {
+		case schema.TypeKeywords:
+			count := countKeywords(record[start:offset])
+			if count < 0 {
 				return false
+			}
+			c.hasManyKeywords = c.hasManyKeywords || count > int(limits.Counts[field.ID])
+		case schema.TypeTimestamp:
+			if offset-start == 8 && extractScoreTimeFlag(words[layout.Fields[field.ID].Position]) != 0 {
+				scoreTimeCount++
 			}
 		}
 	}
-	return true
+	for index := range layout.RangeFields {
+		if field := &layout.RangeFields[index]; field.Type == schema.TypeTimestamp && extractScoreTimeFlag(words[field.Position]) != 0 {
+			scoreTimeCount--
+		}
+	}
+	return offset == len(record) && scoreTimeCount == 0
 }
 
-func isKeywordList(body []byte) bool {
-	offset := 0
-	for offset < len(body) {
+// countKeywords returns -1 if body is not that of a keywords value.
+func countKeywords(body []byte) (count int) {
+	for offset := 0; offset != len(body); count++ {
 		length, next := readCheckedLength(body, offset)
-		offset = next + length
+		if offset = next + length; offset > len(body) {
+			return -1
+		}
 	}
-	return offset == len(body)
+	return count
 }
 
 // groupIDEntries is a counting sort by stripe.
@@ -196,23 +217,38 @@ func (s *Store) collectFreeSlots(end Slot) {
 	}
 }
 
+// stripeLoader is the memory of one goroutine of the second pass.
+type stripeLoader struct {
+	*storeLoader
+	entries []uint64
+}
+
 // loadStripe fills the id table of one stripe. Of an entity that was saved twice, it keeps one slot.
-func (l *storeLoader) loadStripe(stripeIndex int) error {
+func (l *stripeLoader) loadStripe(stripeIndex int) error {
+	const prefetchDistance = 16
 	owner, ids, layout := &l.stripes[stripeIndex], &l.ids[stripeIndex], l.Layout()
-	entityCount := 0
+	l.entries = l.entries[:0]
 	for number := range l.stripeEnds {
 		ends := &l.stripeEnds[number]
-		for _, entry := range l.idEntries.Items[number*savedChunkSlots:][ends[stripeIndex]:ends[stripeIndex+1]] {
-			hash, slot, isRepeat := uint32(entry>>32), Slot(entry)-1, false
-			for other := range ids.findSlots(hash) {
-				isRepeat = isRepeat || layout.LoadIDKey(other) == layout.LoadIDKey(slot)
-			}
-			if isRepeat {
-				(&Handle{Slot: slot, store: l.Store, stripe: owner}).freeSlot()
-				continue
-			}
+		l.entries = append(l.entries, l.idEntries.Items[number*savedChunkSlots:][ends[stripeIndex]:ends[stripeIndex+1]]...)
+	}
+	if len(l.entries) == 0 {
+		return nil
+	}
+	ids.reserve(&l.pages, l.entries)
+	entityCount := len(l.entries)
+	for index, entry := range l.entries {
+		ahead := uint32(l.entries[min(index+prefetchDistance, len(l.entries)-1)] >> 32)
+		prefetch.Line(&ids.findEntry(ahead).page.Load()[ahead%pageEntries])
+		hash, slot, isRepeat := uint32(entry>>32), Slot(entry)-1, false
+		for other := range ids.findSlots(hash) {
+			isRepeat = isRepeat || layout.LoadIDKey(other) == layout.LoadIDKey(slot)
+		}
+		if isRepeat {
+			(&Handle{Slot: slot, store: l.Store, stripe: owner}).freeSlot()
+			entityCount--
+		} else {
 			ids.insert(&l.pages, hash, slot)
-			entityCount++
 		}
 	}
 	owner.entityCount.Store(int64(entityCount))

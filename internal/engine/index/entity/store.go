@@ -57,6 +57,7 @@ type stripe struct {
 	mutex       sync.Mutex
 	entityCount atomic.Int64
 	freeSlots   []Slot
+	unusedCount int // The first unusedCount of freeSlots have never had an entity.
 	records     allocator
 }
 
@@ -291,16 +292,20 @@ func (h *Handle) PrefetchInsertion() {
 }
 
 // AllocateSlot gives a slot to an id that does not exist. Readers see the entity after Replace.
-func (h *Handle) AllocateSlot() {
+// If isUnused is set, no entity has ever had the slot.
+func (h *Handle) AllocateSlot() (isUnused bool) {
 	stripe := h.stripe
 	if len(stripe.freeSlots) == 0 {
 		stripe.freeSlots = h.store.appendNewSlots(stripe.freeSlots)
+		stripe.unusedCount = len(stripe.freeSlots)
 	}
 	last := len(stripe.freeSlots) - 1
 	h.Exists, h.Slot, stripe.freeSlots = true, stripe.freeSlots[last], stripe.freeSlots[:last]
 	h.ids.insert(&h.store.pages, h.hash, h.Slot)
 	h.store.flipOccupancy(h.Slot)
 	stripe.entityCount.Add(1)
+	isUnused, stripe.unusedCount = last < stripe.unusedCount, min(last, stripe.unusedCount)
+	return isUnused
 }
 
 // StoreRecord copies a result of Layout.Encode. The caller passes the reference to Replace.

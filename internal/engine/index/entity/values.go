@@ -61,7 +61,7 @@ func (f *Field) isWellFormed(value schema.Value) bool {
 	case value.Type() != f.Type:
 		return false
 	case f.Type == schema.TypeKeywords:
-		return isKeywordList(value.Bytes())
+		return countKeywords(value.Bytes()) >= 0
 	case f.Type == schema.TypeTimestamp:
 		return sizeBytes == wordBytes || sizeBytes == 2*wordBytes
 	case f.HalfLife > 0:

@@ -22,6 +22,15 @@ const (
 // Build adds the existing entities, on all processors.
 func (r *Ranking) Build() { r.buildAll(runtime.GOMAXPROCS(0)) }
 
+// BuildSlots adds entities that the ranking has not been told of, on all processors. No entry may ever have had one of their
+// slots, unless a later write has appended it.
+func (r *Ranking) BuildSlots(slots []entity.Slot) {
+	if r.addBuild() {
+		defer r.builds.Done()
+		r.buildSlots(runtime.GOMAXPROCS(0), len(slots), func(index int) entity.Slot { return slots[index] })
+	}
+}
+
 // BuildInBackground starts to add the existing entities, on a quarter of the processors.
 func (r *Ranking) BuildInBackground() {
 	r.RunInBackground(func() { r.buildAll(max(1, runtime.GOMAXPROCS(0)/4)) })

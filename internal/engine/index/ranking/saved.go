@@ -246,5 +246,5 @@ func (r *Ranking) buildUnranked(ranked []atomic.Uint64) {
 			slots = append(slots, entity.Slot(64*index+offset))
 		}
 	}
-	r.buildSlots(runtime.GOMAXPROCS(0), len(slots), func(index int) entity.Slot { return slots[index] })
+	r.BuildSlots(slots)
 }
