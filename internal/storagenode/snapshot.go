@@ -13,6 +13,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/replication/stream"
@@ -38,36 +39,75 @@ func (r chunkRequest) encode() []byte {
 }
 
 func (n *Node) runDownload(snapshot *replication.Snapshot) {
-	// The file has no name, so neither a crash nor a discarded snapshot leaves it behind.
+	// The file has no name, so no crash leaves it behind.
 	file, err := os.CreateTemp(n.options.Directory, "snapshot-")
 	if err == nil {
-		err = errors.Join(os.Remove(file.Name()), n.downloadSnapshot(snapshot, file))
-		if err != nil {
-			file.Close()
+		if err = os.Remove(file.Name()); err == nil {
+			err = n.downloadSnapshot(snapshot, file)
 		}
+		file.Close()
 	}
 	if err != nil {
 		n.options.Logger.Warn("snapshot download failed", "shard", snapshot.Shard, "peer", snapshot.From, "error", err)
 	} else {
-		snapshot.Data = file
 		n.metrics.snapshots.Inc()
 	}
 	if !n.update(func(now time.Duration) { n.machine.FinishDownload(now, snapshot) }) && err == nil {
-		file.Close()
+		snapshot.Data.Close()
 	}
 }
 
+// downloadSnapshot sets the snapshot's Vector and Data. It also writes the tables, which then overlaps the installation of another shard.
 func (n *Node) downloadSnapshot(snapshot *replication.Snapshot, file *os.File) (err error) {
 	n.capacity.snapshotSpaceBytes.Store(0)
 	writer := &spaceCheckingWriter{node: n, file: file}
-	snapshot.Vector, err = DownloadSnapshot(n.ctx, n.options.Transport, snapshot.From, snapshot.Shard, writer)
-	if err == nil {
-		err = n.checkTableSpace(io.NewSectionReader(file, 0, writer.sizeBytes))
+	if snapshot.Vector, err = DownloadSnapshot(n.ctx, n.options.Transport, snapshot.From, snapshot.Shard, writer); err != nil {
+		return err
 	}
+	n.stagingMutex.Lock()
+	defer n.stagingMutex.Unlock()
+	downloaded := cancelableFile{n.ctx, file}
+	if err := n.checkTableSpace(io.NewSectionReader(downloaded, 0, writer.sizeBytes)); err != nil {
+		return err
+	}
+	staged, err := n.store.StageSnapshot(snapshot.Shard, io.NewSectionReader(downloaded, 0, writer.sizeBytes))
 	if err == nil {
-		_, err = file.Seek(0, io.SeekStart)
+		snapshot.Data = stagedData{staged}
 	}
 	return err
+}
+
+// cancelableFile keeps a node that stops from waiting for the staging of its downloads.
+type cancelableFile struct {
+	ctx  context.Context
+	file *os.File
+}
+
+func (f cancelableFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := f.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return f.file.ReadAt(buffer, offset)
+}
+
+// stagedData is the Data of a downloaded snapshot. Only a stagingStore can install it.
+type stagedData struct{ *store.StagedSnapshot }
+
+func (stagedData) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
+
+func (d stagedData) Close() error {
+	d.Discard()
+	return nil
+}
+
+// stagingStore installs the stagedData of a download, or the stream of a restore.
+type stagingStore struct{ *store.Store }
+
+func (s stagingStore) InstallSnapshot(id shard.ID, source io.Reader) (stream.Vector, error) {
+	if staged, isStaged := source.(stagedData); isStaged {
+		return staged.Install()
+	}
+	return s.Store.InstallSnapshot(id, source)
 }
 
 // DownloadSnapshot copies the output of Store.WriteSnapshot on the storage node from to destination.

@@ -36,15 +36,18 @@ func estimateTableBytes(snapshot io.Reader) (tableBytes int64, err error) {
 		if err != nil || keyBytes == 0 { // The last record has an empty key.
 			return tableBytes, err
 		}
-		valueBytes, err := copyField(io.Discard, records)
+		valueBytes, err := binary.ReadUvarint(records)
+		if err == nil {
+			_, err = records.Discard(int(valueBytes))
+		}
 		if err != nil {
 			return 0, err
 		}
-		tableBytes += tableRecordOverheadBytes + keyBytes - int64(countSharedPrefixBytes(key.Bytes(), previousKey.Bytes())) + valueBytes
+		tableBytes += tableRecordOverheadBytes + keyBytes - int64(countSharedPrefixBytes(key.Bytes(), previousKey.Bytes())) + int64(valueBytes)
 	}
 }
 
-// copyField copies the next length-prefixed key or value of records.
+// copyField copies the next length-prefixed key of records.
 func copyField(destination io.Writer, records *bufio.Reader) (sizeBytes int64, err error) {
 	length, err := binary.ReadUvarint(records)
 	if err != nil {

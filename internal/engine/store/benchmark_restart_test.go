@@ -119,7 +119,7 @@ func BenchmarkRestart(b *testing.B) {
 }
 
 // BenchmarkInstallSnapshots measures an empty store that installs every shard of the result of BenchmarkPrepareRestart, one at a time
-// like a node. The snapshots stay in the directory, for later runs. Run it with -benchtime 1x.
+// while the next are staged, like a node. The snapshots stay in the directory, for later runs. Run it with -benchtime 1x.
 func BenchmarkInstallSnapshots(b *testing.B) {
 	options := newRestartOptions(b)
 	getPath := func(id shard.ID) string { return filepath.Join(*directoryFlag, fmt.Sprint("snapshot-", id)) }
@@ -144,12 +144,28 @@ func BenchmarkInstallSnapshots(b *testing.B) {
 	assertion.RequireNoError(b, err)
 	measurePhase(b, "installed-item", func() int {
 		start := time.Now()
-		for id := range shard.ID(options.ShardCount) {
-			file, err := os.Open(getPath(id))
+		var stager errgroup.Group
+		stagedSnapshots := make(chan *StagedSnapshot, options.ShardCount)
+		stager.Go(func() error {
+			defer close(stagedSnapshots)
+			for id := range shard.ID(options.ShardCount) {
+				file, err := os.Open(getPath(id))
+				if err != nil {
+					return err
+				}
+				staged, err := s.StageSnapshot(id, file)
+				if err = errors.Join(err, file.Close()); err != nil {
+					return err
+				}
+				stagedSnapshots <- staged
+			}
+			return nil
+		})
+		for staged := range stagedSnapshots {
+			_, err := staged.Install()
 			assertion.RequireNoError(b, err)
-			_, err = s.InstallSnapshot(id, file)
-			assertion.RequireNoError(b, errors.Join(err, file.Close()))
 		}
+		assertion.RequireNoError(b, stager.Wait())
 		b.ReportMetric(time.Since(start).Seconds(), "install-s")
 		return s.CountEntities()
 	})

@@ -80,29 +80,65 @@ func (s *Store) writeSnapshotRecords(id shard.ID, catalog *schema.Catalog, desti
 // The replacement is atomic and durable. If the snapshot is damaged or truncated, nothing changes.
 // The caller must not serve the shard during the call.
 func (s *Store) InstallSnapshot(id shard.ID, source io.Reader) (stream.Vector, error) {
+	staged, err := s.StageSnapshot(id, source)
+	if err != nil {
+		return nil, err
+	}
+	defer staged.Discard()
+	return staged.Install()
+}
+
+// StagedSnapshot is a checked snapshot in the form of tables. Staging one can overlap the installation of another.
+type StagedSnapshot struct {
+	shard   *shardState
+	tables  tableWriter
+	header  header
+	applied stream.Vector
+}
+
+// StageSnapshot is the first half of InstallSnapshot, and changes nothing. The caller must Discard the result.
+func (s *Store) StageSnapshot(id shard.ID, source io.Reader) (*StagedSnapshot, error) {
 	state, err := s.beginShardCall(id)
 	if err != nil {
 		return nil, err
 	}
 	defer s.endCall()
 	defer s.throttle.addWaiter()()
-	tables := &tableWriter{store: s}
-	defer tables.removeTables()
-	vector, err := s.stageSnapshot(id, source, tables)
-	if err == nil {
-		err = s.replaceShard(state, tables)
+	staged := &StagedSnapshot{shard: state, tables: tableWriter{store: s}}
+	if err := staged.writeTables(source); err != nil {
+		staged.Discard()
+		return nil, fmt.Errorf("stage snapshot of shard %d: %w", id, err)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("install snapshot of shard %d: %w", id, err)
-	}
-	return vector, nil
+	return staged, nil
 }
 
-// stageSnapshot writes tables that replace every keyspace of a shard.
-func (s *Store) stageSnapshot(id shard.ID, source io.Reader, tables *tableWriter) (stream.Vector, error) {
+// Install is the second half of InstallSnapshot.
+func (t *StagedSnapshot) Install() (stream.Vector, error) {
+	s := t.shard.store
+	if err := s.beginCall(); err != nil {
+		return nil, err
+	}
+	defer s.endCall()
+	defer s.throttle.addWaiter()()
+	err := s.adoptHeader(t.header)
+	if err == nil {
+		err = s.replaceShard(t.shard, &t.tables)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("install snapshot of shard %d: %w", t.shard.id, err)
+	}
+	return t.applied, nil
+}
+
+// Discard deletes the tables, unless Install has moved them into the store.
+func (t *StagedSnapshot) Discard() { t.tables.removeTables() }
+
+// writeTables writes tables that replace every keyspace of the shard.
+func (t *StagedSnapshot) writeTables(source io.Reader) error {
+	id, tables := t.shard.id, &t.tables
 	decoder, err := openSnapshot(id, source)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, space := range shardKeyspaces {
 		bounds := space.computeBounds(id)
@@ -112,15 +148,16 @@ func (s *Store) stageSnapshot(id shard.ID, source io.Reader, tables *tableWriter
 			return tables.err
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 		tables.endReplacement(bounds.UpperBound)
 	}
 	tables.clearKeyspace(keyspaceHashedSet, id)
 	if err := decoder.finishSnapshot(); err != nil {
-		return nil, err
+		return err
 	}
-	return decoder.metadata.applied, s.adoptHeader(decoder.header)
+	t.header, t.applied = decoder.header, decoder.metadata.applied
+	return tables.finishTable()
 }
 
 // DropShard deletes everything of a shard, atomically and durably.
