@@ -265,6 +265,7 @@ func (s *shardState) hideEntity(target *entityReference, lifecycle operation.Lif
 func (s *shardState) purgeSets(target *entityReference) {
 	s.drainQueue()
 	s.purgeCount++
+	s.active.purged.add(target.ID, target.key)
 	s.setVersion++
 	for id := range target.Fields { // The set record of a register holds its hidden versions.
 		s.active.sets.Replace(s.active.sets.Insert(append(target.key, byte(id))))

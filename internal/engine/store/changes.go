@@ -30,6 +30,7 @@ type changes struct {
 	identityBytes  int
 	entities, sets writebuffer.Buffer
 	latestWrite    hlc.Timestamp // Of the states in entities.
+	purged         purgedKeys
 	// evictedKeys holds the entities that have left the indexes while an image was being written.
 	evictedKeys  [][]byte
 	countedBytes int64 // The part of Store.bufferedBytes that is due to these changes.

@@ -167,6 +167,7 @@ func (s *shardState) finishCheckpoint(isSaved bool) {
 	if isSaved {
 		s.store.bufferedBytes.Add(-s.frozen.countedBytes)
 		s.hasHashedSets = s.hasHashedSets || s.frozen.isMarked
+		s.unerased.merge(s.frozen.purged)
 		s.saved, s.frozen = s.frozen.metadata, nil
 		s.identities.ReleaseFrozen()
 	}

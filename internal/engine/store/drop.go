@@ -116,7 +116,7 @@ func (s *shardState) adoptDrop(known *collections, dropped droppedRecords) {
 	s.recordDrop(dropped)
 	s.saved.recordDrop(dropped)
 	if dropped.entityCount > 0 {
-		s.setDigest.generation = 0
+		s.setDigest.generation, s.unerased.isIncomplete = 0, true
 	}
 }
 

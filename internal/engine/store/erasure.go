@@ -3,11 +3,12 @@ package store
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/base/offheap"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -21,18 +22,26 @@ const (
 	erasurePauseFactor = 20
 	minErasurePause    = 10 * time.Second
 	maxErasurePause    = 6 * time.Hour
-	// erasureBatchBytes bounds the shards of one compaction, which needs as much free disk space and delays others.
-	erasureBatchBytes    = 256 << 20
+	// A compaction needs as much free disk space as it rewrites, and delays others. So one that covers several shards
+	// has at most one part in batchesPerKeyErasure of defaultKeyErasureBytes.
+	batchesPerKeyErasure = 4
 	snapshotPollInterval = 100 * time.Millisecond
 )
 
 // erasureState is the part of a Store that erasures use.
 type erasureState struct {
+	mutex sync.Mutex // Held during an erasure, which has taken the keys of the purges that it will mark as erased.
 	// snapshots tracks the calls of WriteSnapshot, for which a compaction keeps shadowed records.
 	snapshots offheap.Epochs
 	// generationSum is the sum of the shards' generations at the last erasure.
 	generationSum uint64
 	manifestCount atomic.Uint64 // Of those that Pebble has created since Open.
+}
+
+// erasurePass is the erasure of one shard.
+type erasurePass struct {
+	sweep
+	purged purgedKeys
 }
 
 func listContentKeyspaces() []keyspace {
@@ -51,11 +60,14 @@ func (s *Store) runErasures() {
 
 // eraseShadowedRecords removes from the disk what the saved purges and the replaced shards have shadowed.
 func (s *Store) eraseShadowedRecords() error {
-	var passes []sweep
+	s.erasure.mutex.Lock()
+	defer s.erasure.mutex.Unlock()
+	var passes []erasurePass
 	var generationSum uint64
 	s.checkpointMutex.Lock()
 	for _, state := range s.shards {
-		passes, generationSum = append(passes, state.newSweep()), generationSum+state.generation
+		passes, generationSum = append(passes, erasurePass{state.newSweep(), state.unerased}), generationSum+state.generation
+		state.unerased = purgedKeys{}
 	}
 	isAnyReplaced := generationSum != s.erasure.generationSum
 	s.checkpointMutex.Unlock()
@@ -65,15 +77,24 @@ func (s *Store) eraseShadowedRecords() error {
 	if isAnyReplaced {
 		replaced, err = s.findRangeDeletions()
 	}
-	if err == nil {
-		err = s.eraseShards(slices.DeleteFunc(passes, func(pass sweep) bool {
-			return pass.saved.erasedPurgeCount == pass.saved.purgeCount && !replaced.Contains(pass.shard.id)
-		}))
+	var due []erasurePass
+	for _, pass := range passes {
+		pass.purged.isIncomplete = pass.purged.isIncomplete || replaced.Contains(pass.shard.id)
+		if pass.saved.erasedPurgeCount != pass.saved.purgeCount || replaced.Contains(pass.shard.id) {
+			due = append(due, pass)
+		}
 	}
 	if err == nil {
-		s.checkpointMutex.Lock()
+		err = s.eraseShards(due)
+	}
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	if err == nil {
 		s.erasure.generationSum = generationSum
-		s.checkpointMutex.Unlock()
+		return nil
+	}
+	for _, pass := range due {
+		pass.shard.unerased.merge(pass.purged)
 	}
 	return err
 }
@@ -98,7 +119,7 @@ func (s *Store) findRangeDeletions() (found shard.Set, _ error) {
 }
 
 // eraseShards rewrites the shards of passes, which are sorted by id.
-func (s *Store) eraseShards(passes []sweep) error {
+func (s *Store) eraseShards(passes []erasurePass) error {
 	if len(passes) == 0 {
 		return nil
 	}
@@ -109,11 +130,13 @@ func (s *Store) eraseShards(passes []sweep) error {
 	}
 	for _, space := range listContentKeyspaces() {
 		for rest := passes; len(rest) > 0; {
-			count := s.countErasureBatch(space, rest)
-			if err := s.rewriteTables(space, rest[0].shard.id, rest[count-1].shard.id); err != nil {
-				return err
+			var spans []keySpan
+			spans, rest = s.cutErasureBatch(space, rest)
+			for _, span := range spans {
+				if err := s.rewriteTables(span); err != nil {
+					return err
+				}
 			}
-			rest = rest[count:]
 		}
 	}
 	if err := s.replaceManifest(); err != nil {
@@ -128,30 +151,53 @@ func (s *Store) eraseShards(passes []sweep) error {
 	return nil
 }
 
-// countErasureBatch returns how many of passes one compaction covers, since small shards share tables.
-func (s *Store) countErasureBatch(space keyspace, passes []sweep) (count int) {
-	start := space.computeBounds(passes[0].shard.id).LowerBound
-	for count = 1; count < len(passes); count++ {
-		if size, err := s.database.EstimateDiskUsage(start, space.computeBounds(passes[count].shard.id).UpperBound); err != nil || size > erasureBatchBytes {
-			break
-		}
+// cutErasureBatch returns the spans to compact for the first of passes, and the other passes.
+// Small shards share tables, so one span covers several. Of a large one it covers only what is purged.
+func (s *Store) cutErasureBatch(space keyspace, passes []erasurePass) (spans []keySpan, rest []erasurePass) {
+	first, count := passes[0].shard.id, 0
+	for count < len(passes) && s.estimateSpanBytes(space.computeShardSpan(first, passes[count].shard.id)) <= s.options.keyErasureBytes/batchesPerKeyErasure {
+		count++
 	}
-	return count
+	if count == 0 {
+		return s.listPurgedSpans(space, first, passes[0].purged), passes[1:]
+	}
+	return []keySpan{space.computeShardSpan(first, passes[count-1].shard.id)}, passes[count:]
 }
 
-// rewriteTables compacts one keyspace of the shards from first to last. Pebble rewrites a table of its last level
-// only if another overlaps it, so this first adds one that spans the range and deletes two keys that cannot exist.
-func (s *Store) rewriteTables(space keyspace, first, last shard.ID) error {
-	start, end := space.appendKey(nil, first, nil), space.appendKey(nil, last, bytes.Repeat([]byte{0xff}, 16))
+// listProbeKeys returns ascending keys that no record has: the ends of span, and one in each table of the last level between them.
+func (s *Store) listProbeKeys(span keySpan) ([][]byte, error) {
+	const impossibleSuffixBytes = 4 * api.MaxIDBytes
+	levels, err := s.database.SSTables()
+	if err != nil {
+		return nil, err
+	}
+	keys := [][]byte{span.first}
+	for _, table := range levels[len(levels)-1] {
+		key := slices.Concat(table.Smallest.UserKey, make([]byte, impossibleSuffixBytes))
+		if bytes.Compare(keys[len(keys)-1], key) < 0 && bytes.Compare(key, span.last) < 0 {
+			keys = append(keys, key)
+		}
+	}
+	return append(keys, span.last), nil
+}
+
+// rewriteTables compacts a span. Pebble rewrites a table of its last level only if another overlaps it, so this first adds
+// deletions of listProbeKeys. The ends alone would not do: a compaction into a middle level puts them in separate tables.
+func (s *Store) rewriteTables(span keySpan) error {
+	keys, err := s.listProbeKeys(span)
+	if err != nil {
+		return err
+	}
 	tables := &tableWriter{store: s}
 	defer tables.removeTables()
-	tables.writeRecord(start, nil, true)
-	tables.writeRecord(end, nil, true)
+	for _, key := range keys {
+		tables.writeRecord(key, nil, true)
+	}
 	s.checkpointMutex.Lock()
-	err := s.ingestTables(tables)
+	err = s.ingestTables(tables)
 	s.checkpointMutex.Unlock()
 	if err != nil {
 		return err
 	}
-	return s.database.Compact(s.backgroundContext, start, end, false)
+	return s.database.Compact(s.backgroundContext, span.first, span.last, false)
 }

@@ -3,16 +3,19 @@ package store
 import (
 	"bytes"
 	"io"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+	"golang.org/x/sync/errgroup"
 )
 
 func (h *harness) countStoredCopies(t *testing.T, value string) (count int) {
@@ -107,4 +110,67 @@ func TestErasureRemovesIDsFromTheManifest(t *testing.T) {
 		t.Errorf("%d manifests hold %q after the erasure, expected none", count, id)
 	}
 	assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
+}
+
+func TestPurgeInALargeShardRewritesOnlyItsTables(t *testing.T) {
+	const entityCount, purgedNumber = 30_000, 7
+	for name, testCase := range map[string]struct {
+		keyErasureBytes                int64
+		restarts                       bool
+		minKeptPercent, maxKeptPercent int
+	}{"entity": {1 << 10, false, 90, 100}, "collection": {1 << 20, false, 50, 90}, "after a restart": {1 << 10, true, 0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newHarness(t, 1, Options{keyErasureBytes: testCase.keyErasureBytes, WriteBufferBytes: 16 << 10})
+			defer h.store.throttle.addWaiter()()
+			purgedShard := shard.ForEntity(crdttest.FormatID(purgedNumber), testShardCount)
+			var entries []stream.Entry
+			for number := range entityCount {
+				caption := strings.Repeat("caption ", 20)
+				if number == purgedNumber {
+					caption = "secret"
+				}
+				op := newOp(number, operation.Change{Field: crdttest.FieldCaption, Bytes: schema.StringValue(schema.TypeText, caption)}, newAdd(crdttest.FieldFollows, caption))
+				if number%5 != purgedNumber%5 {
+					op.Collection = 1
+				}
+				if shard.ForEntity(op.ID, testShardCount) == purgedShard {
+					entries = append(entries, h.LogOp(0, op))
+				}
+			}
+			assertion.RequireNoError(t, h.store.Apply(entries))
+			h.runCheckpoint()
+			assertion.RequireNoError(t, h.store.eraseShadowedRecords())
+			for _, space := range listContentKeyspaces() { // That leaves many small tables in the last level.
+				assertion.RequireNoError(t, h.store.rewriteTables(space.computeShardSpan(0, testShardCount)))
+			}
+			listTables := func() map[pebble.TableNum]uint64 {
+				levels, err := h.store.database.SSTables()
+				assertion.RequireNoError(t, err)
+				sizes := map[pebble.TableNum]uint64{}
+				for _, table := range slices.Concat(levels...) {
+					sizes[table.FileNum] = table.Size
+				}
+				return sizes
+			}
+			before := listTables()
+			purge := newOp(purgedNumber)
+			purge.Lifecycle = operation.LifecyclePurge
+			assertion.RequireNoError(t, h.store.Apply([]stream.Entry{h.LogOp(0, purge)}))
+			if h.runCheckpoint(); testCase.restarts {
+				assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
+			}
+			assertion.RequireNoError(t, h.store.eraseShadowedRecords())
+			assertion.WaitUntil(t, 20*time.Second, "no file holds a value", func() bool { return h.countStoredCopies(t, "secret") == 0 })
+			var keptBytes, totalBytes uint64
+			after := listTables()
+			for number, sizeBytes := range before {
+				keptBytes, totalBytes = keptBytes+after[number], totalBytes+sizeBytes
+			}
+			if keptPercent := int(100 * keptBytes / totalBytes); keptPercent < testCase.minKeptPercent || keptPercent > testCase.maxKeptPercent {
+				t.Errorf("the erasure has kept %d%% of the tables, expected %d%% to %d%%", keptPercent, testCase.minKeptPercent, testCase.maxKeptPercent)
+			}
+			assertion.RequireNoError(t, h.reopenStore(h.cloneDisk())) // That checks the digest of the entities.
+		})
+	}
 }

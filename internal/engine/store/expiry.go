@@ -219,6 +219,7 @@ func (s *shardState) dropEntity(target *entityReference, due *dueEntity) {
 	s.writtenDigests.RecordChange(target.ID, target.hash, due.isWritten, false)
 	delete(s.outlines, crdt.ComputeSeededHash(target.key)) // It has no value, and so no blob.
 	s.forgetEntity(target.key)
+	s.active.purged.add(target.ID, target.key)
 	s.purgeCount, s.isDirty = s.purgeCount+1, true
 	s.store.metrics.freedEntityCount.Add(1)
 }

@@ -28,7 +28,7 @@ func isManifestName(name string) bool {
 // are tables, so this adds and removes tables without records until it does.
 func (s *Store) replaceManifest() error {
 	for count := s.erasure.manifestCount.Load(); s.erasure.manifestCount.Load() == count; {
-		if err := s.rewriteTables(keyspaceUnused, 0, 0); err != nil {
+		if err := s.rewriteTables(keyspaceUnused.computeShardSpan(0, 0)); err != nil {
 			return err
 		}
 	}

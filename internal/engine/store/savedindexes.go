@@ -164,12 +164,12 @@ func (x *savedIndexes) replaceImage() error {
 }
 
 // erasePurges returns once the files have nothing of the purges that passes have saved.
-func (x *savedIndexes) erasePurges(passes []sweep) error {
+func (x *savedIndexes) erasePurges(passes []erasurePass) error {
 	x.saveMutex.Lock()
 	defer x.saveMutex.Unlock()
 	x.store.checkpointMutex.Lock()
 	current := x.series.Load()
-	isOutdated := current != nil && slices.ContainsFunc(passes, func(pass sweep) bool {
+	isOutdated := current != nil && slices.ContainsFunc(passes, func(pass erasurePass) bool {
 		return current.image == nil || current.image.purgeCounts[pass.shard.id] < pass.saved.purgeCount
 	})
 	var err error

@@ -52,8 +52,9 @@ type shardState struct {
 	packMutex sync.Mutex // Held while a pack is applied.
 
 	// Guarded by Store.checkpointMutex.
-	saved      metadata // As of the last checkpoint.
-	generation uint64   // Rises when the shard is replaced.
+	saved      metadata   // As of the last checkpoint.
+	unerased   purgedKeys // Of the saved purges that no erasure has taken.
+	generation uint64     // Rises when the shard is replaced.
 }
 
 // resetState discards what is in memory, for a shard whose stored metadata is saved.
@@ -72,6 +73,7 @@ func (s *shardState) resetState(saved metadata) {
 	s.unindexed, s.latestFrozenWrite, s.latestLoadedWrite = map[entityHash]operation.Lifecycle{}, 0, 0
 	s.scratch = new(applyScratch)
 	s.writtenDigests, s.evictionCatalog = nil, s.store.Catalog()
+	s.unerased = purgedKeys{isIncomplete: saved.erasedPurgeCount != saved.purgeCount}
 	s.setVersion++
 	s.generation++
 }

@@ -82,6 +82,7 @@ type Options struct {
 	BlockCacheBytes int64
 
 	minArchivedBytes int    // Replaces defaultMinArchivedBytes.
+	keyErasureBytes  int64  // Replaces defaultKeyErasureBytes.
 	minSavedEntities int    // Replaces defaultMinSavedEntities.
 	isSavedByTest    bool   // No background task saves or discards the indexes.
 	whileUnlocked    func() // If set, runs in each call of runUnlocked.
@@ -102,6 +103,7 @@ func (o *Options) applyDefaults() {
 	o.IdentityCacheBytes = cmp.Or(o.IdentityCacheBytes, min(64<<20, memoryBytes/32))
 	o.IdentityFilterBytes = cmp.Or(o.IdentityFilterBytes, min(320<<20, memoryBytes/32))
 	o.minArchivedBytes = cmp.Or(o.minArchivedBytes, defaultMinArchivedBytes)
+	o.keyErasureBytes = cmp.Or(o.keyErasureBytes, defaultKeyErasureBytes)
 	o.minSavedEntities = cmp.Or(o.minSavedEntities, defaultMinSavedEntities)
 	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, min(64<<20, memoryBytes/32))
 }
@@ -204,6 +206,7 @@ func Open(options Options) (*Store, error) {
 func (s *Store) Close() (err error) {
 	s.closeOnce.Do(func() {
 		s.failure.CompareAndSwap(nil, &ErrClosed)
+		defer s.throttle.addWaiter()() // Pebble waits for its running compactions.
 		s.stopBackground()
 		s.background.Wait()
 		for s.activeCallCount.Load() > 0 {
