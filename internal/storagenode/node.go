@@ -101,7 +101,6 @@ type Node struct {
 	restoreTurn      chan struct{} // Holds an element while a shard of a backup is being installed.
 	waitingWrites    chan struct{} // Bounds the writes that wait for a catalog.
 	failed           chan error
-	stagingMutex     sync.Mutex // Held from the check of the space for a snapshot's tables until they are written.
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -195,7 +194,7 @@ func (n *Node) openStorage(state *meta.State) (err error) {
 			storeOptions.ShardCount, storeOptions.Catalog = len(state.Map.Shards), state.Catalog
 			storeOptions.Logger, storeOptions.Registry = options.Logger, options.Registry
 			n.store, err = store.Open(storeOptions)
-			return stagingStore{n.store}, err
+			return n.store, err
 		},
 	})
 	return err

@@ -3,7 +3,6 @@ package storagenode
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
-	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/replication/stream"
@@ -64,15 +62,15 @@ func (n *Node) downloadSnapshot(snapshot *replication.Snapshot, file *os.File) (
 	if snapshot.Vector, err = DownloadSnapshot(n.ctx, n.options.Transport, snapshot.From, snapshot.Shard, writer); err != nil {
 		return err
 	}
-	n.stagingMutex.Lock()
-	defer n.stagingMutex.Unlock()
+	n.capacity.stagingMutex.Lock()
+	defer n.capacity.stagingMutex.Unlock()
 	downloaded := cancelableFile{n.ctx, file}
 	if err := n.checkTableSpace(io.NewSectionReader(downloaded, 0, writer.sizeBytes)); err != nil {
 		return err
 	}
 	staged, err := n.store.StageSnapshot(snapshot.Shard, io.NewSectionReader(downloaded, 0, writer.sizeBytes))
 	if err == nil {
-		snapshot.Data = stagedData{staged}
+		snapshot.Data = staged
 	}
 	return err
 }
@@ -88,26 +86,6 @@ func (f cancelableFile) ReadAt(buffer []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	return f.file.ReadAt(buffer, offset)
-}
-
-// stagedData is the Data of a downloaded snapshot. Only a stagingStore can install it.
-type stagedData struct{ *store.StagedSnapshot }
-
-func (stagedData) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
-
-func (d stagedData) Close() error {
-	d.Discard()
-	return nil
-}
-
-// stagingStore installs the stagedData of a download, or the stream of a restore.
-type stagingStore struct{ *store.Store }
-
-func (s stagingStore) InstallSnapshot(id shard.ID, source io.Reader) (stream.Vector, error) {
-	if staged, isStaged := source.(stagedData); isStaged {
-		return staged.Install()
-	}
-	return s.Store.InstallSnapshot(id, source)
 }
 
 // DownloadSnapshot copies the output of Store.WriteSnapshot on the storage node from to destination.

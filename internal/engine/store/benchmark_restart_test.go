@@ -162,7 +162,7 @@ func BenchmarkInstallSnapshots(b *testing.B) {
 			return nil
 		})
 		for staged := range stagedSnapshots {
-			_, err := staged.Install()
+			_, err := s.InstallSnapshot(staged.shard.id, staged)
 			assertion.RequireNoError(b, err)
 		}
 		assertion.RequireNoError(b, stager.Wait())

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -78,14 +79,17 @@ func (s *Store) writeSnapshotRecords(id shard.ID, catalog *schema.Catalog, desti
 
 // InstallSnapshot replaces a shard with the output of WriteSnapshot, and returns its version vector.
 // The replacement is atomic and durable. If the snapshot is damaged or truncated, nothing changes.
-// The caller must not serve the shard during the call.
+// The caller must not serve the shard during the call. source may be the result of StageSnapshot for the shard.
 func (s *Store) InstallSnapshot(id shard.ID, source io.Reader) (stream.Vector, error) {
+	if staged, isStaged := source.(*StagedSnapshot); isStaged {
+		return staged.install()
+	}
 	staged, err := s.StageSnapshot(id, source)
 	if err != nil {
 		return nil, err
 	}
-	defer staged.Discard()
-	return staged.Install()
+	defer staged.Close()
+	return staged.install()
 }
 
 // StagedSnapshot is a checked snapshot in the form of tables. Staging one can overlap the installation of another.
@@ -96,7 +100,7 @@ type StagedSnapshot struct {
 	applied stream.Vector
 }
 
-// StageSnapshot is the first half of InstallSnapshot, and changes nothing. The caller must Discard the result.
+// StageSnapshot is the first half of InstallSnapshot, and changes nothing. The caller must close the result.
 func (s *Store) StageSnapshot(id shard.ID, source io.Reader) (*StagedSnapshot, error) {
 	state, err := s.beginShardCall(id)
 	if err != nil {
@@ -106,14 +110,13 @@ func (s *Store) StageSnapshot(id shard.ID, source io.Reader) (*StagedSnapshot, e
 	defer s.throttle.addWaiter()()
 	staged := &StagedSnapshot{shard: state, tables: tableWriter{store: s}}
 	if err := staged.writeTables(source); err != nil {
-		staged.Discard()
+		staged.tables.removeTables()
 		return nil, fmt.Errorf("stage snapshot of shard %d: %w", id, err)
 	}
 	return staged, nil
 }
 
-// Install is the second half of InstallSnapshot.
-func (t *StagedSnapshot) Install() (stream.Vector, error) {
+func (t *StagedSnapshot) install() (stream.Vector, error) {
 	s := t.shard.store
 	if err := s.beginCall(); err != nil {
 		return nil, err
@@ -130,8 +133,14 @@ func (t *StagedSnapshot) Install() (stream.Vector, error) {
 	return t.applied, nil
 }
 
-// Discard deletes the tables, unless Install has moved them into the store.
-func (t *StagedSnapshot) Discard() { t.tables.removeTables() }
+// Read fails. It lets a StagedSnapshot take the place of its stream, which only InstallSnapshot reads.
+func (t *StagedSnapshot) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
+
+// Close deletes the tables, unless InstallSnapshot has moved them into the store.
+func (t *StagedSnapshot) Close() error {
+	t.tables.removeTables()
+	return nil
+}
 
 // writeTables writes tables that replace every keyspace of the shard.
 func (t *StagedSnapshot) writeTables(source io.Reader) error {
