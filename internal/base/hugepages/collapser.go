@@ -17,8 +17,8 @@ const (
 	minResidentShare = 0.7
 	// retryInterval separates the attempts on one range, which the runtime splits again when it releases memory.
 	retryInterval = time.Minute
-	// maxAttemptsPerPass bounds the time of a pass, in which accesses to one range after another wait for its copy.
-	maxAttemptsPerPass = 24
+	// A collapse takes about 2 ms, for a part of which accesses to its range wait.
+	attemptInterval = 25 * time.Millisecond
 )
 
 // Collapser is not safe for concurrent use.
@@ -39,7 +39,8 @@ func (c *Collapser) CollapsePages(now time.Time) (attemptCount int) {
 	heapAddress, textAddress := uintptr(unsafe.Pointer(c)), reflect.ValueOf(NewCollapser).Pointer()
 	for _, address := range []uintptr{textAddress, heapAddress} {
 		for start, residentShare := range listRanges(address) {
-			if residentShare >= minResidentShare && now.Sub(c.attemptedAt[start]) >= retryInterval && attemptCount < maxAttemptsPerPass {
+			if residentShare >= minResidentShare && now.Sub(c.attemptedAt[start]) >= retryInterval {
+				time.Sleep(attemptInterval)
 				collapseRange(start)
 				c.attemptedAt[start] = now
 				attemptCount++

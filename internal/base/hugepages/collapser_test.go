@@ -15,8 +15,7 @@ func TestOnlyResidentRangesAreCollapsedAndKeepTheirContent(t *testing.T) {
 		t.Skip("this system has no transparent huge pages")
 	}
 	usedBuffer, unusedBuffer = bytes.Repeat([]byte{7}, 4*hugePageBytes), make([]byte, 32*hugePageBytes)
-	for collapser.CollapsePages(now) > 0 {
-	}
+	collapser.CollapsePages(now)
 	isAttempted := func(buffer []byte) bool {
 		return !collapser.attemptedAt[uintptr(unsafe.Pointer(&buffer[len(buffer)/2]))&^(hugePageBytes-1)].IsZero()
 	}

@@ -124,6 +124,9 @@ func (l *Loop) yieldLocked() {
 		return
 	}
 	l.mutex.Unlock()
+	if l.hasPriority.Load() {
+		concurrency.ReportBacklog()
+	}
 	concurrency.YieldProcessor()
 	l.mutex.Lock()
 }
