@@ -25,8 +25,9 @@ const (
 	// A limit starts to fall from burstWeight above its use, so that a short or slight excess refuses nothing.
 	burstWeight = 16 * queryWeight
 
-	// routerTarget replaces readTarget for the waits in the router, which come on top of the calls.
-	routerTarget = 15 * time.Millisecond
+	// A saturated router's throughput is averaged over throughputWindowTicks. It is the router's capacity only while reads wait over minQueueingWait.
+	throughputWindowTicks = 4
+	minQueueingWait       = saturatedWait / 4
 	// A router is saturated once reads have waited over saturatedWait for it in saturationTicks consecutive ticks, which the backlog
 	// after a burst or a short pause does not last. It stays so until the wait has been shorter for saturationMemoryTicks.
 	saturatedWait         = 8 * time.Millisecond
@@ -43,6 +44,10 @@ const (
 // Overload is a lack of processors, since only then does a refusal help other reads. So the signals are the time that calls
 // wait for a node's processors, as their replies report it, and the time that reads wait for this router. The wait for a batch,
 // the round trip, one slow node and a pause of the router are no signal.
+//
+// The waits for nodes move a limit. The wait for this router does not: its backlog stays in the sockets for several ticks after
+// a cut, so the limit would fall to its minimum and leave the router idle. Instead a saturated router predicts each read's
+// latency by Little's law, from its wait so far and the reads in progress, and refuses it if that exceeds readTarget.
 type Admission struct {
 	// GetBusyTime, if set before the first read, returns the router's work since it last had none.
 	GetBusyTime func() time.Duration
@@ -51,7 +56,10 @@ type Admission struct {
 	isDisabled       atomic.Bool
 	// Since the last tick: the answered weight, the reads that arrived, and the sum of all waits for this router.
 	answeredWeight, arrivalCount, routerWait atomic.Int64
+	// timePerWeight is the inverse of the router's throughput, in nanoseconds, while it is saturated. Otherwise it is 0.
+	timePerWeight atomic.Int64
 	// Only endTick uses these.
+	meanAnsweredWeight                        float64
 	delayedTickCount, remainingSaturatedTicks int
 }
 
@@ -88,7 +96,8 @@ func (a *Admission) Admit(socketDelay time.Duration) bool {
 	a.arrivalCount.Add(1)
 	a.recordRouterWait(socketDelay)
 	// A few overdue reads follow a pause of an idle router, and can still be answered. Many would time out behind each other.
-	isTimely := socketDelay <= readTarget || a.reads.inProgress.Load() < minAdmissionLimit
+	inProgress := a.reads.inProgress.Load()
+	isTimely := socketDelay+time.Duration(inProgress*a.timePerWeight.Load()) <= readTarget || inProgress < minAdmissionLimit
 	isTimely = isTimely || (socketDelay <= maxUsefulDelay && a.hasShortBacklog())
 	return (isTimely && a.reads.hasCapacity()) || a.isDisabled.Load()
 }
@@ -124,9 +133,21 @@ func (a *Admission) endTick(nodeWait time.Duration, nodeCount int) (readCount fl
 	if !a.updateSaturation(routerWait) {
 		routerWait, minScatterLimit = 0, minAdmissionLimit
 	}
-	a.reads.adjustLimit(max(nodeWait, routerWait*(readTarget/routerTarget)), readTarget, 1, minAdmissionLimit)
+	answeredWeight := float64(a.answeredWeight.Swap(0))
+	a.updateTimePerWeight(answeredWeight, routerWait)
+	a.reads.adjustLimit(nodeWait, readTarget, 1, minAdmissionLimit)
 	a.scattered.adjustLimit(nodeWait+routerWait, scatterTarget, nodeCount, minScatterLimit)
-	return float64(a.answeredWeight.Swap(0)) / queryWeight, nodeWait + routerWait
+	return answeredWeight / queryWeight, nodeWait + routerWait
+}
+
+// updateTimePerWeight takes a routerWait of 0 unless the router is saturated.
+func (a *Admission) updateTimePerWeight(answeredWeight float64, routerWait time.Duration) {
+	a.meanAnsweredWeight += (answeredWeight - a.meanAnsweredWeight) / throughputWindowTicks
+	timePerWeight := 0.0
+	if routerWait > minQueueingWait {
+		timePerWeight = float64(TickInterval) / max(a.meanAnsweredWeight, 1)
+	}
+	a.timePerWeight.Store(int64(timePerWeight))
 }
 
 func (a *Admission) updateSaturation(routerWait time.Duration) (isSaturated bool) {

@@ -37,7 +37,7 @@ func TestOnlyLastingWaitForRouterLowersLimits(t *testing.T) {
 			admission.recordRouterWait(wait)
 			admission.endTick(0, 32)
 		}
-		return admission.reads.hasCapacity()
+		return admission.Admit(0)
 	}
 	for _, step := range []struct {
 		tickCount        int
