@@ -135,3 +135,24 @@ func TestDrawOfALookupIsUnusedOnceTheViewersShardIsMissing(t *testing.T) {
 		}
 	}
 }
+
+func TestReadLeavesTimeForItsPageSteps(t *testing.T) {
+	const timeout = 48 * time.Millisecond
+	program, err := expression.Compile([]byte(strings.Repeat("2 ** 0.5 + ", 90) + "0"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, testCase := range []struct {
+		query    request.Query
+		expected time.Duration
+	}{
+		{request.Query{Plan: query.Plan{Draw: query.Draw{Count: 2}}}, timeout - maxExploreReserve},
+		{request.Query{Limit: 100, Rerank: rerank.Request{Program: program}}, timeout - 2*time.Duration((&rerank.Request{Program: program}).EstimateNanoseconds(100))},
+		{request.Query{Limit: 2000, Rerank: rerank.Request{Program: program, Limit: 1000, Rules: []rerank.Rule{{MinGap: 1}}}}, timeout / 2},
+	} {
+		read := routing.Read{Timeout: timeout}
+		if preparePageSteps(&testCase.query, &read); read.Timeout != testCase.expected {
+			t.Errorf("query %+v: the read has %v, expected %v", testCase.query, read.Timeout, testCase.expected)
+		}
+	}
+}
