@@ -34,7 +34,7 @@ func (x *Index) drawHits(plan *query.Plan, scope *query.Scope, hits *query.Hits)
 	d.plan, d.scope = *plan, *scope
 	d.scope.Limit, d.scope.HasMinScore, d.scope.GroupMinScores = plan.Draw.Count, false, nil
 	var candidateCount int
-	d.picks, candidateCount, err = search.Draw(x.store, order, plan, &d.scope, d.picks[:0])
+	d.picks, candidateCount, err = search.Draw(x.store, order, plan, scope, d.picks[:0]) // Yield may move the deadline of scope.
 	hits.Candidates += candidateCount
 	d.rendered.Reset()
 	d.hits = d.hits[:0]

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -142,5 +143,16 @@ func BenchmarkDraw(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// A node stops a long search by moving the deadline of its scope from within Yield.
+func TestLongDrawYieldsAndCanBeStopped(t *testing.T) {
+	f, _ := newDrawFixture(t, 100_000)
+	matchesNothing, scope := f.newInCondition("topics", "x", "other"), f.newScope(0)
+	matchesNothing.Operator, scope.Yield = query.OperatorNotIn, func() { scope.Deadline = time.Unix(1, 0) }
+	var hits query.Hits
+	if err := f.index.Search(f.newDrawPlan(matchesNothing, 1), scope, &hits); !errors.Is(err, query.ErrDeadlineExceeded) {
+		t.Errorf("error %v after %d rows, expected %v", err, hits.Candidates, query.ErrDeadlineExceeded)
 	}
 }

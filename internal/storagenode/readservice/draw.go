@@ -1,6 +1,8 @@
 package readservice
 
 import (
+	"time"
+
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
@@ -11,11 +13,12 @@ import (
 func (s *Service) drawForViewer(state *readState) {
 	drawn := &state.reply.Drawn
 	drawn.Coverage = s.getCoverage(shard.FullSet(s.ShardCount))
-	state.drawPlan, state.drawScope = state.plan.IsolateDraw(state.drawPlan.Filters), state.request.Scope
-	scope := &state.drawScope
+	state.drawPlan = state.plan.IsolateDraw(state.drawPlan.Filters)
+	scope, searchScope := &state.request.Scope, state.request.Scope // yieldSearch stops only the scope of the request.
+	defer func() { *scope = searchScope }()
 	scope.Shards, scope.ReserveBytes = storageapi.SelectReadable(&drawn.Coverage, state.request.ExcludeStale), nil
 	// The page needs the lists in time, and the reply has no reservation of memory for large hits.
-	scope.Deadline, scope.MaxBytes = scope.Deadline.Add(-state.request.TimeLeft*3/4), maxPooledHitsBytes
+	scope.Deadline, scope.MaxBytes = scope.Deadline.Add(-time.Until(scope.Deadline)*3/4), maxPooledHitsBytes
 	if err := s.GetStore().Search(&state.drawPlan, scope, &drawn.Hits); err != nil || !s.isStillServing(scope.Shards) {
 		drawn.Hits = query.Hits{}
 	}

@@ -33,8 +33,7 @@ type readState struct {
 	buffer  []byte
 	isLong  bool // The search has yielded, or has waited for memory.
 
-	drawPlan  query.Plan
-	drawScope query.Scope
+	drawPlan query.Plan
 
 	requestedShards shard.Set // runQuery narrows those of request.
 
