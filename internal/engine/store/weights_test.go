@@ -153,6 +153,20 @@ func TestWeightsKeysDoNotAccumulate(t *testing.T) {
 	}
 }
 
+func TestCopyOfAnEarlyIncrementCountsOnceAfterASweep(t *testing.T) {
+	h := newWeightsHarness(t, 1, time.Hour, Options{})
+	h.Now = h.Now.Add(5 * time.Minute)
+	early := h.newWeightsOp(0, weights.KindIncrement, "cats")
+	h.Now = h.Now.Add(-5 * time.Minute)
+	assertion.RequireNoError(t, h.store.Apply(h.appendToLog(h.LogOp(0, early))))
+	for range 2 { // The first horizon only schedules a sweep.
+		h.Now = h.Now.Add(time.Minute)
+		h.reclaimGarbage()
+	}
+	assertion.RequireNoError(t, h.store.Apply(h.appendToLog(h.LogOp(1, early))))
+	assertion.RequireNoError(t, h.compareWeights())
+}
+
 func TestFullWeightsTakeOnlyASet(t *testing.T) {
 	h := newWeightsHarness(t, 1, time.Hour, Options{})
 	increment := h.newWeightsOp(0, weights.KindIncrement, "cats")
@@ -163,6 +177,18 @@ func TestFullWeightsTakeOnlyASet(t *testing.T) {
 		var assessment Assessment // It is not released, because that would measure the real size.
 		if impact := assessment.assessOp(h.store, h.newWeightsOp(0, kind, "dogs").AppendTo(nil)); impact.ExceedsLimit != expected {
 			t.Errorf("kind %#x: impact = %+v, expected ExceedsLimit = %t", kind, impact, expected)
+		}
+	}
+}
+
+func TestLateSetOfWeightsIsRefusedAfterANewerWrite(t *testing.T) {
+	for kind, expected := range map[weights.Kind]bool{weights.KindSet: true, weights.KindInitial: true, weights.KindIncrement: false} {
+		h := newWeightsHarness(t, 1, time.Hour, Options{})
+		late := h.newWeightsOp(0, kind, "cats")
+		h.Now = h.Now.Add(time.Minute)
+		assertion.RequireNoError(t, h.store.Apply(h.logLater(0, h.newWeightsOp(0, weights.KindIncrement, "dogs"))))
+		if actual := h.store.NeedsResend(late.AppendTo(nil), 1, time.Now().Add(time.Hour), false); actual != expected {
+			t.Errorf("kind %#x: NeedsResend = %t, expected %t", kind, actual, expected)
 		}
 	}
 }

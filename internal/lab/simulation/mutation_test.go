@@ -91,13 +91,13 @@ var counterSetRuleBugs = []plantedBug{
 
 // weightsBugs each give a weights field a wrong map.
 var weightsBugs = []plantedBug{
-	{mutation.NewBug("fold an increment whose copies may still arrive", "engine/crdt/weightsfold.go", "write.GetOpIDTime() >= horizon", "false"), "weights"},
+	{mutation.KeepWeightsAfterSet, "weights"},
 }
 
 // weightsRuleBugs are further ones, which only -all-bugs plants.
 var weightsRuleBugs = []plantedBug{
-	{mutation.KeepWeightsAfterSet, "weights"},
-	{mutation.NewBug("fold the increments after the horizon", "engine/crdt/weightsfold.go", "end = horizon", "end = horizon + 5000"), "weights"},
+	{mutation.NewBug("keep a summary that is folded again", "engine/crdt/weightsfold.go", "case write.Kind() == weights.KindSummary:",
+		"case write.Kind() == weights.KindSummary: writer.appendElement(&cursor.Element)"), "weights"},
 }
 
 // invariantBugs each corrupt the Machine's state.
