@@ -101,11 +101,12 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 		storeOptions.Directory, storeOptions.Registry = filepath.Join(n.config.DataDirectory, readerDirectoryName), n.registry
 		return follower.Open(follower.Options{Self: self.ID, Transport: n.transport, Meta: cache, StoreOptions: storeOptions, Logger: n.logger})
 	}
-	outbox := follower.NewOutbox(self.ID, cache)
-	storeOptions.BeforeApply, storeOptions.BeforeApplyPack = outbox.Append, outbox.AppendPack
 	tiers := readservice.NewTierService(n.storageLoop, len(cache.Current().Map.Shards), processStart)
+	outbox := follower.NewOutbox(self.ID, cache, tiers.NewReaderLease)
+	storeOptions.BeforeApply, storeOptions.BeforeApplyPack = outbox.Append, outbox.AppendPack
 	holdReply := func(collections schema.CollectionSet, appliedAt time.Time, send func()) {
-		outbox.HoldReply(func() { tiers.HoldReply(collections, appliedAt, send) })
+		outbox.ConfirmIdleReaders()
+		tiers.HoldReply(collections, appliedAt, send)
 	}
 	storage, err := storagenode.Open(storagenode.Options{
 		Self: self, Directory: n.config.DataDirectory, FS: n.faults.WrapFS(wal.WithAsyncWrites(vfs.Default)),

@@ -33,7 +33,7 @@ func (l *lease) lacksWrite(reply *heldReply) bool {
 	return l.collections.Overlaps(reply.collections) && !l.confirmedAsOf.After(reply.appliedAt)
 }
 
-// writeGate holds the reply to a write while a copy could still answer a query without that write.
+// writeGate holds the reply to a write while a top tier or a reader could still answer a query without that write.
 // Its methods accept a nil lease, which belongs to a copy in another region.
 type writeGate struct {
 	mutex  sync.Mutex
@@ -86,7 +86,9 @@ func (g *writeGate) confirm(l *lease, asOf, now time.Time) (isAwaited bool) {
 		return false
 	}
 	g.mutex.Lock()
-	l.confirmedAsOf = asOf
+	if asOf.After(l.confirmedAsOf) {
+		l.confirmedAsOf = asOf
+	}
 	g.mutex.Unlock()
 	g.releaseReplies(now)
 	return g.isAwaited(l)

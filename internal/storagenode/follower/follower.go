@@ -26,7 +26,7 @@ const (
 	checkpointInterval = 30 * time.Second
 	// sourceTimeout is how long a reader serves without a proof. It is below the 5 s after which a
 	// shard is stale, so the loss of a source makes routers fail over and makes no answer stale.
-	sourceTimeout = 2 * time.Second
+	sourceTimeout = storageapi.ServingLease
 )
 
 // Options configures a Follower. Every field is required.

@@ -3,7 +3,6 @@ package follower
 import (
 	"fmt"
 	"iter"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,9 +12,11 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/engine/store"
+	"github.com/feeddb/feeddb/internal/engine/tier"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/pack"
 	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
 
@@ -28,9 +29,8 @@ const (
 	maxConcurrentPulls = 256
 	// pullInterval separates the replies to a reader that keeps up. A pull costs as much as applying dozens of entries.
 	pullInterval = 4 * time.Millisecond
-	// readerTimeout is how long the reply to a write waits for a reader. After it, no reply
-	// waits for that reader until it has caught up again.
-	readerTimeout = 250 * time.Millisecond
+	// leaseTime allows for a reader's clock that runs slower than its source's.
+	leaseTime = storageapi.ServingLease * 101 / 100
 )
 
 // Source is the storage node whose store an Outbox follows.
@@ -44,22 +44,19 @@ type Source interface {
 // readerProgress is what an Outbox knows about one reader.
 type readerProgress struct {
 	processedCount uint64 // The batches that the reader has acknowledged.
-	isAwaited      bool
-	servedAt       time.Time // Of the last reply that reached the end of the outbox.
-}
-
-// heldReply is the reply to a write whose entries are among the first batchCount batches.
-type heldReply struct {
-	batchCount uint64
-	deadline   time.Time
-	send       func()
+	lease          *tier.ReaderLease
+	// The last reply that reached the end of the outbox was built at servedAt, and ended at servedCount.
+	servedAt    time.Time
+	servedCount uint64
 }
 
 // Outbox runs on a storage node. Without readers it stores nothing and delays nothing.
+// It keeps a lease for each reader, so that the reply to an immediate write waits until the reader has it or has stopped serving.
 // It is safe for concurrent use.
 type Outbox struct {
 	id         uint64
 	hasReaders atomic.Bool
+	newLease   func() *tier.ReaderLease
 
 	mutex      sync.Mutex
 	readers    map[shardmap.NodeID]*readerProgress
@@ -68,15 +65,11 @@ type Outbox struct {
 	sizeBytes  int
 	scratch    []byte
 	appended   chan struct{} // Closed and replaced by each Append.
-	held       []heldReply   // In order of batchCount and of deadline.
-	expiry     *time.Timer   // Fires no later than held[0].deadline.
 }
 
 // NewOutbox returns the Outbox for the readers that the shard map assigns to the node self.
-func NewOutbox(self shardmap.NodeID, cache *meta.Cache) *Outbox {
-	f := &Outbox{id: rand.Uint64(), readers: map[shardmap.NodeID]*readerProgress{}, appended: make(chan struct{})}
-	f.expiry = time.AfterFunc(time.Hour, f.expireReplies)
-	f.expiry.Stop()
+func NewOutbox(self shardmap.NodeID, cache *meta.Cache, newLease func() *tier.ReaderLease) *Outbox {
+	f := &Outbox{id: rand.Uint64(), newLease: newLease, readers: map[shardmap.NodeID]*readerProgress{}, appended: make(chan struct{})}
 	cache.Subscribe(func(state *meta.State) { f.setReaders(state.Map.ListReaders(self)) })
 	return f
 }
@@ -84,17 +77,23 @@ func NewOutbox(self shardmap.NodeID, cache *meta.Cache) *Outbox {
 func (f *Outbox) setReaders(ids []shardmap.NodeID) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	maps.DeleteFunc(f.readers, func(id shardmap.NodeID, _ *readerProgress) bool { return !slices.Contains(ids, id) })
+	now := time.Now()
+	for id, reader := range f.readers {
+		if !slices.Contains(ids, id) {
+			reader.lease.End(now)
+			delete(f.readers, id)
+		}
+	}
 	for _, id := range ids {
 		if f.readers[id] == nil {
-			f.readers[id] = &readerProgress{}
+			f.readers[id] = &readerProgress{lease: f.newLease()}
+			f.readers[id].lease.Renew(now.Add(leaseTime), now) // The previous process may have granted one.
 		}
 	}
 	f.hasReaders.Store(len(ids) > 0)
 	if len(ids) == 0 {
 		f.trimBatches(0)
 	}
-	f.releaseReplies()
 }
 
 // Append must be called before the store applies entries, so that the outbox is never behind a
@@ -148,48 +147,25 @@ func (f *Outbox) trimBatches(limitBytes int) {
 
 func (f *Outbox) countBatches() uint64 { return f.firstIndex + uint64(len(f.batches)) }
 
-// HoldReply calls send, which must not block, once the readers have applied everything in the
-// outbox. The next query in the region then sees the write, whichever node serves it.
-func (f *Outbox) HoldReply(send func()) {
+// ConfirmIdleReaders must precede the holding of a reply. A reader that has the whole outbox sends no pull that would release it.
+func (f *Outbox) ConfirmIdleReaders() {
 	if !f.hasReaders.Load() {
-		send()
 		return
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.held = append(f.held, heldReply{f.countBatches(), time.Now().Add(readerTimeout), send})
-	f.releaseReplies()
-	if len(f.held) == 1 {
-		f.expiry.Reset(readerTimeout)
-	}
-}
-
-func (f *Outbox) releaseReplies() {
-	processedCount := f.countBatches()
 	for _, reader := range f.readers {
-		if reader.isAwaited {
-			processedCount = min(processedCount, reader.processedCount)
-		}
+		f.confirmProgress(reader)
 	}
-	releasedCount := 0
-	for ; releasedCount < len(f.held) && f.held[releasedCount].batchCount <= processedCount; releasedCount++ {
-		f.held[releasedCount].send()
-	}
-	f.held = slices.Delete(f.held, 0, releasedCount)
 }
 
-func (f *Outbox) expireReplies() {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for len(f.held) > 0 {
-		if timeLeft := time.Until(f.held[0].deadline); timeLeft > 0 {
-			f.expiry.Reset(timeLeft)
-			return
-		}
-		for _, reader := range f.readers {
-			reader.isAwaited = reader.isAwaited && reader.processedCount >= f.held[0].batchCount
-		}
-		f.releaseReplies()
+func (f *Outbox) confirmProgress(reader *readerProgress) {
+	switch now := time.Now(); {
+	case reader.servedAt.IsZero(): // It may still hold the state of the previous process.
+	case reader.processedCount >= f.countBatches():
+		reader.lease.Confirm(now.Add(time.Nanosecond), now)
+	case reader.processedCount >= reader.servedCount:
+		reader.lease.Confirm(reader.servedAt, now)
 	}
 }
 
@@ -239,7 +215,7 @@ func (f *Outbox) servePull(from shardmap.NodeID, body []byte, source Source) ([]
 		case <-time.After(request.waitTime):
 		}
 	}
-	batches, nextIndex, isComplete := f.readBatches(reader, request.batchIndex)
+	batches, nextIndex, isComplete := f.readBatches(reader, request.batchIndex, len(reply.proofs) > 0)
 	if !isComplete {
 		reply.proofs = nil
 	}
@@ -254,7 +230,7 @@ func (f *Outbox) recordProgress(id shardmap.NodeID, processedCount uint64) (read
 	reader = f.readers[id]
 	if reader != nil {
 		reader.processedCount, dueAt = processedCount, reader.servedAt.Add(pullInterval)
-		f.releaseReplies()
+		f.confirmProgress(reader)
 	}
 	if processedCount >= f.countBatches() {
 		appended = f.appended
@@ -262,9 +238,8 @@ func (f *Outbox) recordProgress(id shardmap.NodeID, processedCount uint64) (read
 	return reader, appended, dueAt
 }
 
-// readBatches returns the retained batches from startIndex on. A reader that receives the last
-// batch is awaited from then on.
-func (f *Outbox) readBatches(reader *readerProgress, startIndex uint64) (batches [][]byte, nextIndex uint64, isComplete bool) {
+// readBatches returns the retained batches from startIndex on. If they include the last one, proofs in the same reply renew the reader's lease.
+func (f *Outbox) readBatches(reader *readerProgress, startIndex uint64, hasProofs bool) (batches [][]byte, nextIndex uint64, isComplete bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	nextIndex = min(max(startIndex, f.firstIndex), f.countBatches())
@@ -274,7 +249,10 @@ func (f *Outbox) readBatches(reader *readerProgress, startIndex uint64) (batches
 	}
 	isComplete = nextIndex == f.countBatches()
 	if isComplete {
-		reader.isAwaited, reader.servedAt = true, time.Now()
+		reader.servedAt, reader.servedCount = time.Now(), nextIndex
+	}
+	if isComplete && hasProofs {
+		reader.lease.Renew(reader.servedAt.Add(leaseTime), reader.servedAt)
 	}
 	return batches, nextIndex, isComplete
 }

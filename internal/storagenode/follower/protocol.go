@@ -19,7 +19,9 @@ import (
 const (
 	methodPull        = 88 // pullRequest, pullReply
 	pullFormatVersion = 1
-	proofInterval     = 500 * time.Millisecond
+	proofInterval     = 250 * time.Millisecond
+	// maxWaitTime is the proofInterval of 0.3.0.
+	maxWaitTime = 500 * time.Millisecond
 )
 
 // cursor is a position in an Outbox.
@@ -67,7 +69,7 @@ func (r pullRequest) encode() []byte { return codec.AppendUvarint(r.appendTo(nil
 
 func decodePullRequest(body []byte) (pullRequest, error) {
 	reader := codec.NewReader(body)
-	request := pullRequest{readCursor(reader), time.Duration(reader.Bounded(int(proofInterval)))}
+	request := pullRequest{readCursor(reader), time.Duration(reader.Bounded(int(maxWaitTime)))}
 	return request, reader.Finish()
 }
 

@@ -11,6 +11,8 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
+	"github.com/feeddb/feeddb/internal/engine/tier"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/replication/pack/packtest"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
@@ -62,10 +64,15 @@ func TestCopyDiscardsEntriesThatTheSourceLost(t *testing.T) {
 	}
 }
 
+// newPublisher returns one that has outlived the leases of its previous process.
+func newPublisher() *tier.Publisher {
+	return tier.NewPublisher(tier.PublisherOptions{Wake: func() {}}, time.Now().Add(-time.Hour))
+}
+
 func TestOutboxExpandsAPack(t *testing.T) {
 	cache, err := meta.OpenCache(meta.CacheOptions{Directory: t.TempDir()})
 	assertion.RequireNoError(t, err)
-	outbox, entries := NewOutbox("source", cache), packtest.SplitStreams(crdttest.NewGenerator(1, 1, 5).DrawEntries(10_000))[0]
+	outbox, entries := NewOutbox("source", cache, newPublisher().NewReaderLease), packtest.SplitStreams(crdttest.NewGenerator(1, 1, 5).DrawEntries(10_000))[0]
 	outbox.setReaders([]shardmap.NodeID{"reader"})
 	outbox.AppendPack(packtest.BuildPack(t, entries))
 	var reply pullReply
@@ -75,34 +82,45 @@ func TestOutboxExpandsAPack(t *testing.T) {
 	}
 }
 
-func TestWriteReplyWaitsForReaderUntilTimeout(t *testing.T) {
+func TestWriteReplyWaitsForReaderUntilItsLeaseEnds(t *testing.T) {
 	cache, err := meta.OpenCache(meta.CacheOptions{Directory: t.TempDir()})
 	if err != nil {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		outbox, sent := NewOutbox("source", cache), make(chan struct{}, 10)
+		publisher := newPublisher()
+		outbox, sent := NewOutbox("source", cache, publisher.NewReaderLease), make(chan struct{}, 10)
 		outbox.setReaders([]shardmap.NodeID{"reader"})
+		holdReply := func() {
+			outbox.ConfirmIdleReaders()
+			publisher.HoldReply(schema.AllCollections(), time.Now(), func() { sent <- struct{}{} }, time.Now())
+		}
 		write := func() {
 			outbox.Append([]stream.Entry{newEntry(1)})
-			outbox.HoldReply(func() { sent <- struct{}{} })
+			holdReply()
 		}
 		newPull := func(batchIndex uint64) func() {
 			return func() {
 				reader, _, _ := outbox.recordProgress("reader", batchIndex)
-				outbox.readBatches(reader, batchIndex)
+				outbox.readBatches(reader, batchIndex, true)
 			}
+		}
+		expireLease := func() {
+			time.Sleep(leaseTime)
+			publisher.Advance(time.Now())
 		}
 		for index, step := range []struct {
 			action        func()
 			expectedCount int
 		}{
-			{write, 1}, // The reader has not pulled yet.
-			{newPull(0), 1}, {write, 1}, {newPull(1), 1}, {newPull(2), 2},
-			{write, 2}, {func() { time.Sleep(readerTimeout) }, 3},
-			{write, 4}, // The reader has timed out.
-			{newPull(2), 4}, {write, 4}, {func() { outbox.setReaders(nil) }, 5},
+			{write, 0}, // The reader may serve under the previous process's lease.
+			{newPull(0), 0}, {write, 0}, {newPull(1), 1}, {newPull(2), 2},
+			{holdReply, 3}, // A duplicate, which the reader has.
+			{write, 3}, {expireLease, 4},
+			{write, 5}, // The reader has stopped serving.
+			{newPull(2), 5}, {write, 5}, {func() { outbox.setReaders(nil) }, 6},
 		} {
+			time.Sleep(time.Millisecond)
 			step.action()
 			synctest.Wait()
 			if len(sent) != step.expectedCount {
@@ -116,8 +134,8 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(pullRequest{cursor{1, 2}, time.Millisecond}.encode())
 	f.Add(appendEntry((&pullReply{proofs: []shardProof{newProof(3)}}).encodeHeader(), new(newEntry(4))))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if request, err := decodePullRequest(body); err == nil && request.waitTime > proofInterval {
-			t.Errorf("waitTime = %v, expected at most %v", request.waitTime, proofInterval)
+		if request, err := decodePullRequest(body); err == nil && request.waitTime > maxWaitTime {
+			t.Errorf("waitTime = %v, expected at most %v", request.waitTime, maxWaitTime)
 		}
 		var reply, again pullReply
 		if reply.decode(body) != nil {

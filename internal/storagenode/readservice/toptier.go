@@ -51,6 +51,9 @@ func (s *TierService) HoldReply(collections schema.CollectionSet, appliedAt time
 	s.publisher.HoldReply(collections, appliedAt, send, time.Now())
 }
 
+// NewReaderLease is tier.Publisher.NewReaderLease.
+func (s *TierService) NewReaderLease() *tier.ReaderLease { return s.publisher.NewReaderLease() }
+
 // Serve answers polls until Close.
 func (s *TierService) Serve(network *transport.Transport, source TierSource) {
 	ctx, stop := context.WithCancel(context.Background())
