@@ -112,7 +112,7 @@ func (m *Machine) advanceBarrier(barrier *barrier, awaitsUncommitted bool) (isPa
 		return true
 	}
 	link := links[index]
-	if !barrier.hasTargets && link.peer.isInOrder && link.peer.echo >= barrier.startedAt {
+	if !barrier.hasTargets && link.peer.isInOrder && link.peer.positionsEcho >= barrier.startedAt {
 		barrier.hasTargets = true
 		for _, stream := range link.replica.streams {
 			sequence := stream.remotes[link.index].committed
@@ -122,10 +122,27 @@ func (m *Machine) advanceBarrier(barrier *barrier, awaitsUncommitted bool) (isPa
 			barrier.targets = append(barrier.targets, probeTarget{stream, sequence})
 		}
 	}
+	m.hastenBarrier(barrier, link)
 	isSilent := m.isSilent(link.peer)
 	barrier.targets = slices.DeleteFunc(barrier.targets, func(target probeTarget) bool { return target.stream.applied >= target.sequence })
 	isAwaited := func(target probeTarget) bool { return !isSilent || target.stream == link.replica.ownStream }
 	return (barrier.hasTargets || isSilent) && !slices.ContainsFunc(barrier.targets, isAwaited)
+}
+
+// hastenBarrier repairs the loss of a message for a barrier that has lasted a tick. Heartbeats and the usual
+// delay before a fetch would take most of a write's timeout after a short split.
+func (m *Machine) hastenBarrier(barrier *barrier, link *link) {
+	if m.now < barrier.startedAt+TickInterval {
+		return
+	}
+	if !barrier.hasTargets && m.now >= link.peer.messageSentAt+TickInterval {
+		link.peer.requestPositions()
+	}
+	for _, target := range barrier.targets {
+		if sequence := min(target.sequence, target.stream.getHighestRemote()); sequence > target.stream.overdue {
+			target.stream.overdue, target.stream.reported, m.needsFetchPlan = sequence, max(target.stream.reported, sequence), true
+		}
+	}
 }
 
 // getLastReceived returns the sequence of the last entry that is appended or in the reorder buffer.

@@ -71,6 +71,8 @@ type Actions struct {
 	Messages  []Message
 	// Writes are finished: their Reply is final.
 	Writes []*Write
+	// Fences have ended.
+	Fences []*Fence
 	// Fetches are calls to a peer's PlanRead. Each ends with FinishFetch.
 	Fetches []*Fetch
 	// Handoffs are calls to a node's ReceiveHandoff. Each ends with FinishHandoff.
@@ -106,7 +108,9 @@ type Machine struct {
 	pipelines pipelineSet
 	log       logExtent
 
-	hasSlowLog   bool // As last reported to the peers.
+	fences       []*Fence
+	publishedAt  time.Duration // Of the last Freshness.
+	hasSlowLog   bool          // As last reported to the peers.
 	appliedCount uint64
 
 	// Entries that wait for others, or that are kept for relaying.
@@ -190,6 +194,7 @@ func (m *Machine) Drain(now time.Duration, perform func(*Actions)) {
 		m.acknowledgeWrites()
 	}
 	m.writes.removeDelayed(m.tryReleaseWrite)
+	m.advanceFences()
 	m.releaseHeldSets()
 	if m.needsFetchPlan {
 		m.planFetches()

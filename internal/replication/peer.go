@@ -24,7 +24,9 @@ type peer struct {
 	acceptedAt  time.Duration // When incarnation was first heard.
 	// echo is the newest local time that the peer has returned: it was alive after that time.
 	// Invariant: echo <= now, and it is 0 before the first handshake.
-	echo             time.Duration
+	echo time.Duration
+	// positionsEcho is the echo of the newest message with positions. A hello has none, although it may follow a request for them.
+	positionsEcho    time.Duration
 	remoteTime       time.Duration // The highest sentAt received, for the next echo.
 	remoteTimeAt     time.Duration // When remoteTime arrived.
 	roundTrip        time.Duration

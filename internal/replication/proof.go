@@ -10,6 +10,7 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
 // startupGraceTicks is how long a starting replica waits for a member that does not answer.
@@ -154,6 +155,7 @@ type Freshness struct {
 	// unsynchronizedCount counts the active pairs in which the node has yet to catch up with a reachable partner.
 	unsynchronizedCount int
 	oldest              time.Duration
+	expiry              time.Duration   // Every shard is stale after it, unless it is 0.
 	proofs              []time.Duration // The currentAsOf of each shard in serving, in ascending order of shard.
 	completeAsOf        []time.Duration // Indexed by shard.
 }
@@ -181,7 +183,9 @@ func (f *Freshness) CheckServing() error {
 }
 
 func (m *Machine) publishFreshness() {
+	m.requireProofsAfterPause()
 	freshness := NewFreshness(len(m.replicas.all))
+	freshness.expiry = m.now + storageapi.ServingLease
 	freshness.completeAsOf = make([]time.Duration, len(m.shardMap.Shards))
 	for _, replica := range m.replicas.all {
 		if replica.isActive && !replica.isRemoved() {
@@ -196,8 +200,8 @@ func (m *Machine) publishFreshness() {
 		if m.isAwaitingRecreation(replica) && (replica.isFull() || replica.state != stateHandingOff) {
 			freshness.unsynchronizedCount++
 		}
-		if replica.isInService() {
-			freshness.AddProof(replica.slot.shard(), m.getPublishedProof(replica))
+		if proof := m.applyRequiredProof(replica, m.getPublishedProof(replica)); replica.isInService() {
+			freshness.AddProof(replica.slot.shard(), proof)
 			freshness.completeAsOf[replica.slot.shard()] = replica.completeAsOf
 			if m.hasSilentPair(replica) {
 				freshness.Disconnected.Add(replica.slot.shard())
@@ -220,7 +224,7 @@ func (m *Machine) hasSilentPair(replica *replica) bool {
 // Evaluate returns the coverage at now. Proofs age by themselves, so the result is right
 // even if the Machine has not run since the Freshness was published.
 func (f *Freshness) Evaluate(now time.Duration) stream.Coverage {
-	coverage := stream.Coverage{Serving: f.serving, MaxLag: max(now-f.oldest, 0)}
+	coverage := stream.Coverage{Serving: f.serving, MaxLag: max(f.computeLag(f.oldest, now), 0)}
 	if coverage.MaxLag <= StaleAfter {
 		return coverage
 	}
@@ -232,12 +236,19 @@ func (f *Freshness) Evaluate(now time.Duration) stream.Coverage {
 	return coverage
 }
 
+func (f *Freshness) computeLag(proof, now time.Duration) time.Duration {
+	if f.expiry != 0 && now > f.expiry {
+		return max(now-proof, minStaleLag)
+	}
+	return now - proof
+}
+
 // Lags iterates over the shards in service and the ages of their proofs at now.
 func (f *Freshness) Lags(now time.Duration) iter.Seq2[shard.ID, time.Duration] {
 	return func(yield func(shard.ID, time.Duration) bool) {
 		index := 0
 		for id := range f.serving.All() {
-			if !yield(id, now-f.proofs[index]) {
+			if !yield(id, f.computeLag(f.proofs[index], now)) {
 				return
 			}
 			index++

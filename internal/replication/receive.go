@@ -127,6 +127,7 @@ func (m *Machine) receiveContent(peer *peer, received *message) {
 		peer.isInOrder, peer.isMessageDue = false, true
 	}
 	peer.receivedSequence, peer.hasSlowLog = received.sequence, received.flags&flagSlowLog != 0
+	peer.positionsEcho = max(peer.positionsEcho, received.echo)
 	peer.prefetchLinks(received)
 	for _, position := range received.positions {
 		if link := peer.findLink(position.key, received); link != nil {

@@ -57,6 +57,7 @@ type replica struct {
 	// The replica has applied every write acknowledged before currentAsOf. It never decreases.
 	// Invariant: currentAsOf <= now, and a positive one implies isMapConfirmed.
 	currentAsOf time.Duration
+	required    requiredProof
 	ownProbes   probeQueue
 	installedAt time.Duration // The end of the last installation of a snapshot into an active replica, or 0.
 

@@ -134,6 +134,9 @@ func (r *Router) Write(batch *request.Batch, caller Caller) (routing.WriteResult
 		activeCount = &r.eventualWriteCount
 	}
 	state.write.Begin(r.tracker, batch, now)
+	if !r.acceptsWriteFrames() {
+		state.write.SkipFences()
+	}
 	state.write.JoinRounds(activeCount.Add(1) > 1)
 	defer activeCount.Add(-1)
 	for isFirstPass := true; ; isFirstPass = false {

@@ -152,6 +152,7 @@ func Open(options Options) (*Node, error) {
 	options.Transport.Handle(storageapi.MethodCheckSchema, func(request *transport.Request) { n.serveInBackground(request, n.checkSchema) })
 	options.Transport.Handle(storageapi.MethodWrite, n.newWriteHandler((*storageapi.WriteFrame).DecodeSingleRequest))
 	options.Transport.Handle(storageapi.MethodWriteFrame, n.newWriteHandler((*storageapi.WriteFrame).Decode))
+	options.Transport.Handle(storageapi.MethodFence, n.handleFence)
 	n.store.SetClearer(n)
 	n.startTask(n.drainTask, n.runDrains)
 	for _, pipeline := range n.pipelines {
@@ -218,6 +219,9 @@ func (n *Node) performActions(actions *replication.Actions) {
 	}
 	for _, write := range actions.Writes {
 		n.finishWrite(write.Caller.(*pendingWrite))
+	}
+	for _, fence := range actions.Fences {
+		n.finishFence(fence)
 	}
 	for _, fetch := range actions.Fetches {
 		n.goroutines.Go(func() { n.runFetch(fetch) })

@@ -7,12 +7,13 @@ Seed 2000001833 of `TestCounterSetSeeds`, one of its first 2,500, violates avail
 ## Cause
 
 The `set` arrives 57 ms into a split of 672 ms, and waits for the increments that its token may follow. The peer returns before it counts as silent for good,
-and the write's second ends 385 ms after the heal. That it was still waiting for the peer's backlog is read from the events and the code, not traced.
+and the write's second ends 385 ms after the heal. It asked for the peer's positions once, in a message that the split lost. So it waited for the next heartbeat,
+and then for the two ticks by which a fetch is usually delayed.
 
 ## Fix
 
-None yet. Stamping the `set` anyway could keep an increment that it must cancel. Fetching at once for a waiting barrier has not been tried.
+A barrier that has lasted a tick asks again in each tick, and fetches its targets at once.
 
 ## Test
 
-`go test ./internal/lab/simulation -run TestCounterSetSeeds -seed 1833 -seeds 1 -events -v`
+Seed 2000001833 in `TestRegressionSeeds`.

@@ -17,13 +17,13 @@ A write's origin waits only for the top tiers of its own region. 0.3.0 has the s
 
 ## Fix
 
-Open. The manual now states the case. Reading such a node's shards from the write's origin would close it for one router, but the region's other routers
-decide by their own measurements, and every feed would then wait for a remote round trip.
+After another region has acknowledged an `immediate` op, the router sends a fence to the replica at home. [write-fences.md](../write-fences.md) has the design and the options.
 
 ## Cost
 
-None so far.
+Such a write takes a further round trip, or two commits of the slow disk. A node that was paused for over 750 ms is stale for up to a second afterwards.
 
 ## Test
 
-None. `feeddb verify` checks `read_your_writes` only while there is no fault.
+`feeddb bench --scenario slow-disk` now has the gate `own_writes`. With 2 nodes a region, 21 of 202 single writes were absent from the next feed before, and 0 of 205 afterwards.
+`TestRoutedSeeds` checks at every step that a region's replica has its router's `immediate` writes or is stale, and catches five planted bugs that way.

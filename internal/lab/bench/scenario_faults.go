@@ -36,7 +36,9 @@ func listFaultScenarios() []scenario {
 		newNodeScenario("rebuild-node", "a storage node is killed, then restarted with an empty disk", (*localcluster.Cluster).Kill, restartWithEmptyDisk),
 		newNodeScenario("pause-node", "a storage node is paused, then resumed", (*localcluster.Cluster).Pause, (*localcluster.Cluster).Resume),
 		newScenario("slow-disk", "a storage node's fsyncs take 500 ms", func(s *session, rate float64) []phase {
-			return s.buildOutagePhases(rate, []api.NodeStatus{s.findFaultTarget()}, setSyncDelay(500*time.Millisecond), setSyncDelay(0))
+			phases := s.buildOutagePhases(rate, []api.NodeStatus{s.findFaultTarget()}, setSyncDelay(500*time.Millisecond), setSyncDelay(0))
+			phases[1].gates = append(phases[1].gates, checkOwnWrites)
+			return phases
 		}),
 		newOperationScenario("rolling-restart", "each storage node is restarted once it is safe to stop", (*session).restartStorageInTurn),
 		newOperationScenario("add-drain", "a storage node is added, then drained", (*session).addAndDrainNode),

@@ -71,12 +71,20 @@ var routingBugs = []plantedBug{
 		{File: "internal/replication/write.go", Old: "m.scheduleWrite(write.PushDelay)", New: "m.scheduleWrite(min(write.PushDelay, 1) * storageapi.MaxEventualRoundInterval)"},
 	}}, "push delay"},
 	{mutation.NewBug("check the connection only before the wait", "router/routing/writeframe.go", "!request.owner.IsAbandoned(now)", "true"), "abandonment"},
+	{mutation.NewBug("send no fence", "router/routing/writefence.go", "w.skipsFences || ", "true || "), "read your writes"},
 }
 
 // routingRuleBugs each remove one rule of the failover.
 var routingRuleBugs = []plantedBug{
 	{mutation.NewBug("report a refusal after an unknown outcome", "router/routing/write.go", "Unknown: w.mayBeLogged[opIndex]", "Unknown: false"), "refusal"},
 	{mutation.NewBug("fail over every op", "router/routing/write.go", "pinned := w.findPinnedEntities(opIndexes, outcomes, isBounded)", "pinned := map[uint64]bool{}"), "write order"},
+	{mutation.NewBug("ignore the first origin's timestamp", "router/routing/write.go", "IsInRound: call.IsInRound, After: w.After()", "IsInRound: call.IsInRound, After: w.token"), "write order"},
+	{mutation.NewBug("stay current after a fence's timeout", "replication/fence.go", "required.asOf = max(required.asOf, fence.startedAt)", "if m.now > fence.startedAt+fenceTimeout { return true }"), "read your writes"},
+	{mutation.NewBug("stay current in a pause", "replication/proof.go", "freshness.expiry = m.now + storageapi.ServingLease", "_ = storageapi.ServingLease"), "read your writes"},
+	{mutation.NewBug("need no proof after a pause", "replication/fence.go", "replica.required.asOf = m.now", "_ = replica"), "read your writes"},
+	{mutation.NewBug("take a hello for positions", "replication/barrier.go", "link.peer.positionsEcho", "link.peer.echo"), "read your writes"},
+	{mutation.NewBug("hedge an op without an op_id", "router/routing/writehedge.go", "return !w.ops[opIndex].HasIdentity", "return false"), "write order"},
+	{mutation.NewBug("let one side of a hedge refuse an op", "router/routing/writehedge.go", "failure.Unknown || !slices.ContainsFunc(other.failures, isRefusal)", "_ = isRefusal; failure.Unknown"), "refusal"},
 }
 
 // counterSetBugs each give a counter a wrong total after a set.

@@ -33,10 +33,13 @@ type node struct {
 	clockOffset                          time.Duration
 	hasSlowDisk                          bool
 	callsStalledUntil, storeStalledUntil time.Duration
+	shortageUntil                        time.Duration // Until then it refuses some ops of each routed request.
 	// erasedAt is when the disk was last emptied. The node serves nothing that lacks an earlier acknowledged op.
 	erasedAt time.Duration
 	// isDestroyed marks a machine that never starts again.
 	isDestroyed bool
+	// visibleOps are the immediate ops of its region that the node may still lack.
+	visibleOps []*op
 }
 
 // process is one incarnation of a node. It does what package storagenode does, with events for goroutines.
@@ -129,6 +132,7 @@ func (p *process) run(step func()) {
 		p.scheduleStep(p.pausedUntil-p.world.now, step)
 		return
 	}
+	p.checkVisibility()
 	step()
 	if p.process != p {
 		return
@@ -136,6 +140,7 @@ func (p *process) run(step func()) {
 	p.checkInvariants()
 	p.machine.Drain(p.getUptime(), p.performActions)
 	p.checkInvariants()
+	p.checkVisibility()
 	for pipeline := range replication.Pipeline(len(p.isPipelineBusy)) {
 		if !p.isPipelineBusy[pipeline] && p.machine.HasBatch(pipeline) {
 			p.isPipelineBusy[pipeline] = true
@@ -239,6 +244,9 @@ func (p *process) performActions(actions *replication.Actions) {
 	}
 	for _, write := range actions.Writes {
 		p.finishWrite(write)
+	}
+	for _, fence := range actions.Fences {
+		p.finishFence(fence)
 	}
 	for _, fetch := range actions.Fetches {
 		p.startFetch(fetch)

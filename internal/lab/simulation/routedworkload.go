@@ -41,6 +41,7 @@ func (w *world) runWithRouters() {
 	w.startFaults()
 	if !w.scenario.isSingleFault {
 		w.repeat(3*time.Second, w.pauseRouter)
+		w.repeat(10*time.Second, w.startShortages)
 	}
 	w.runUntil(startupDuration + w.scenario.duration)
 	w.heal()
@@ -166,6 +167,9 @@ func (s *session) sendBatch(via *router, isEventual bool, ops []*op, expiresAt i
 		for _, op := range acknowledged {
 			if op != nil {
 				s.world.checkRoutedAcknowledgement(op, result.Timestamp, isEventual)
+			}
+			if op != nil && !isEventual {
+				via.expectVisibility(op, batch.firstMap)
 			}
 		}
 		finish(result)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/router/routing"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
@@ -37,7 +38,8 @@ type routedBatch struct {
 	ops      []*op
 	isClosed bool // The client has closed its connection.
 	finish   func(routing.WriteResult)
-	wakeAt   time.Time // Of the newest event for Advance.
+	firstMap *shardmap.Map // The router's, when the batch began.
+	wakeAt   time.Time     // Of the newest event for Advance.
 }
 
 func (w *world) startRouters() {
@@ -54,6 +56,16 @@ func (w *world) pauseRouter() {
 	paused := drawFrom(w, w.routers...)
 	paused.pausedUntil = max(paused.pausedUntil, w.getOutageEnd(w.drawDuration(drawFrom(w, 50*time.Millisecond, time.Second))))
 	w.record("router pause", paused.host.Region, "until", paused.pausedUntil)
+}
+
+func (w *world) startShortages() {
+	until := w.getOutageEnd(w.drawOutage())
+	for _, node := range w.nodes {
+		if w.drawBool(0.6) {
+			node.shortageUntil = until
+			w.record("shortage", node.ID, "until", until)
+		}
+	}
 }
 
 func (r *router) readClock() time.Time { return wallClockStart.Add(r.world.now) }
@@ -107,7 +119,10 @@ func (r *router) callNode(peer *routing.Peer, serve func(server *process, reply 
 func (w *world) transmitOnConnection(from, to endpoint, deliver func()) {
 	if !w.network.isBlocked(from, to) && !w.drawBool(w.network.faultRate) {
 		w.schedule(w.network.latencies[from.region][to.region]+w.drawDuration(time.Millisecond), deliver)
-	} else if w.drawBool(0.9) {
+		return
+	}
+	w.lastLossAt[from.index][to.index] = w.now
+	if w.drawBool(0.9) {
 		w.schedule(retransmissionInterval, func() { w.transmitOnConnection(from, to, deliver) })
 	}
 }
@@ -122,6 +137,7 @@ func (r *router) addBackgroundLoad(isEventual bool) {
 }
 
 func (b *routedBatch) start() {
+	b.firstMap = b.router.shardMap
 	b.Begin(b.router.tracker, &b.request, b.router.readClock())
 	b.JoinRounds(true)
 	b.advance()
@@ -168,6 +184,9 @@ func (b *routedBatch) startCall(call *routing.WriteCall) {
 	if r.world.findNode(call.Peer.ID).region != r.host.region {
 		r.world.record("failover", call.Peer.ID, "op", b.ops[call.OpIndexes[0]].index)
 	}
+	if call.IsHedge() {
+		r.world.record("hedged write", call.Peer.ID, "op", b.ops[call.OpIndexes[0]].index)
+	}
 	if !call.IsInRound {
 		r.sendFrame(routing.NewWriteFrame(&b.Write, call, b))
 		return
@@ -191,7 +210,10 @@ func (r *router) sendDueFrames() {
 
 func (r *router) sendFrame(frame *routing.WriteFrame) {
 	body, sentAt, hasEnded := bytes.Clone(frame.Body), frame.SendAt.Sub(wallClockStart), false
-	r.world.checkNoAbandonedOp(body)
+	isFence := frame.IsFence
+	if !isFence {
+		r.world.checkNoAbandonedOp(body)
+	}
 	endOnce := func(end func()) {
 		if !hasEnded {
 			hasEnded = true
@@ -199,15 +221,32 @@ func (r *router) sendFrame(frame *routing.WriteFrame) {
 		}
 	}
 	isSent := r.callNode(frame.Peer, func(origin *process, reply func(func())) {
-		origin.submitFrame(body, sentAt, func(encoded []byte) {
-			reply(func() { endOnce(func() { frame.Finish(encoded) }) })
-		})
+		finish := func(encoded []byte) { reply(func() { endOnce(func() { frame.Finish(encoded) }) }) }
+		if isFence {
+			origin.beginFence(body, finish)
+		} else {
+			origin.submitFrame(body, sentAt, finish)
+		}
 	})
 	if isSent {
 		r.scheduleStep(frameTimeout, func() { endOnce(func() { frame.Fail(routing.FailureUnknown) }) })
 	} else {
 		frame.Fail(routing.FailureNotSent)
 	}
+}
+
+// refuseLastOps removes some ops from the end of a request while the node is short of memory, as its admission does.
+// Their failover must then be ordered after the first ones, by an origin that may not have heard of those.
+func (p *process) refuseLastOps(request *storageapi.WriteRequest) (refusals []storageapi.WriteFailure) {
+	if p.world.now >= p.shortageUntil {
+		return nil
+	}
+	admittedCount := p.world.random.IntN(len(request.Ops))
+	for index := admittedCount; index < len(request.Ops); index++ {
+		refusals = append(refusals, storageapi.WriteFailure{Index: index, Code: api.CodeOverloaded})
+	}
+	request.Ops = request.Ops[:admittedCount]
+	return refusals
 }
 
 // submitFrame passes reply the encoded reply to a frame, once all of its requests have finished.
@@ -222,12 +261,18 @@ func (p *process) submitFrame(body []byte, sentAt time.Duration, reply func([]by
 	}
 	replies := storageapi.WriteFrameReply{Replies: make([]storageapi.WriteReply, unfinishedCount)}
 	for index := range frame.Requests {
+		refusals := p.refuseLastOps(&frame.Requests[index])
 		received := attempt{replyToRouter: func(finished storageapi.WriteReply) {
+			finished.Failures = append(finished.Failures, refusals...)
 			replies.Replies[index] = finished
 			if unfinishedCount--; unfinishedCount == 0 {
 				reply(replies.AppendTo(nil))
 			}
 		}}
+		if len(frame.Requests[index].Ops) == 0 {
+			received.replyToRouter(storageapi.WriteReply{})
+			continue
+		}
 		for _, payload := range frame.Requests[index].Ops {
 			op, _ := p.world.history.findOp(payload)
 			received.ops = append(received.ops, op)

@@ -77,7 +77,8 @@ type world struct {
 
 	scenario   scenario
 	nodes      []*node
-	routers    []*router // One for each region, or nil.
+	lastLossAt [maxEndpoints][maxEndpoints]time.Duration // Of a packet between a router and a node.
+	routers    []*router                                 // One for each region, or nil.
 	network    network
 	controller controller
 	history    history

@@ -142,6 +142,18 @@ func (p *Peer) isSilent(now time.Time, timeout time.Duration) bool {
 	return p.unansweredCount >= silenceCount && now.Sub(p.silentSince) > p.region.roundTrip+timeout
 }
 
+// hasBeenSilentFor reports whether the first of several unanswered calls and probes is older than duration.
+func (p *Peer) hasBeenSilentFor(duration time.Duration, now time.Time) bool {
+	return p.unansweredCount >= silenceCount && now.Sub(p.firstUnanswered) > p.region.roundTrip+duration
+}
+
+// hastenProbe brings the next probe forward, so that a silent peer is found soon even without reads.
+func (p *Peer) hastenProbe(now time.Time) {
+	if now.Sub(p.lastProbe) > urgentProbeInterval {
+		p.probeJitter = 0
+	}
+}
+
 func (p *Peer) mayBePassedOver(now time.Time) bool {
 	return p.isSilent(now, minSilence) || p.newestDelay > 2*minSilence || p.getPreferredShare(now) < 1
 }
@@ -168,7 +180,7 @@ func (p *Peer) getProbeInterval(peerCount int, slowdown time.Duration, now time.
 }
 
 func (p *Peer) evaluateHealth(now time.Time, random *rand.Rand) {
-	if p.unansweredCount >= silenceCount && now.Sub(p.firstUnanswered) > p.region.roundTrip+unreachableTimeout {
+	if p.hasBeenSilentFor(unreachableTimeout, now) {
 		p.markUnreachable(now, random)
 	} else if p.serving != p.assigned && p.breaker.getState(now) != BreakerClosed {
 		p.breaker.postponeSlowStart(now) // It is busy loading its other shards.

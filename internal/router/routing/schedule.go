@@ -276,12 +276,10 @@ func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
 }
 
 // isPreferred reports whether the read is among those that peer's breaker and recent delays leave to it.
-// Those delays do not move a lookup, because another region may lack the viewer's latest write.
+// Neither moves a lookup, because another region may lack the viewer's latest write.
 func (s *scheduler) isPreferred(peer *Peer) bool {
-	if s.isLookup && peer.region.isHome {
-		return s.random < peer.breaker.getAdmittedShare(s.now)
-	}
-	return s.random < peer.getPreferredShare(s.now)
+	isViewersOrigin := s.isLookup && peer.region.isHome && len(peer.copies) == 1
+	return isViewersOrigin || s.random < peer.getPreferredShare(s.now)
 }
 
 // isUnresponsive reports whether peer is silent, or far behind the other nodes.

@@ -69,6 +69,7 @@ type Tracker struct {
 	regions        []*region // Sorted by round trip, the home region first.
 	replicas       [][]*Peer // The full replicas, indexed by shard.
 	hedging        hedging
+	writeHedging   hedging
 	batcher        batcher
 	writeLoad      writeLoad
 	copyDraw       copyDraw
@@ -89,7 +90,7 @@ type Tracker struct {
 
 // NewTracker returns the Tracker of a router in homeRegion. It needs SetMap before any request.
 func NewTracker(homeRegion string, seed uint64) *Tracker {
-	t := &Tracker{homeRegion: homeRegion, relayOffset: int(seed % math.MaxInt32), slowdown: 1, random: rand.New(rand.NewPCG(seed, 0)), hedging: newHedging()}
+	t := &Tracker{homeRegion: homeRegion, relayOffset: int(seed % math.MaxInt32), slowdown: 1, random: rand.New(rand.NewPCG(seed, 0)), hedging: newHedging(), writeHedging: newHedging()}
 	t.Admission.endTick(0, 1)
 	return t
 }
@@ -173,7 +174,7 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []Probe) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	elapsed := max(now.Sub(t.lastTick), TickInterval/2)
-	wasPaused := elapsed > t.slowdown*TickInterval+pauseThreshold
+	wasPaused := t.wasPaused(now)
 	t.lastTick, t.policy = now, policy
 	if wasPaused {
 		t.resumedAt = now
@@ -198,6 +199,11 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []Probe) {
 		t.markMergingPeers(now)
 	}
 	return t.selectProbes(now)
+}
+
+// wasPaused reports whether the router has not run for some time since the last tick.
+func (t *Tracker) wasPaused(now time.Time) bool {
+	return now.Sub(t.lastTick) > t.slowdown*TickInterval+pauseThreshold
 }
 
 func (t *Tracker) markMergingPeers(now time.Time) {
@@ -240,6 +246,7 @@ func (t *Tracker) adjustLimits(elapsed time.Duration) {
 	t.queueDelay.endTick()
 	t.nodeWait.endTick()
 	t.hedging.endTick()
+	t.writeHedging.endTick()
 	t.timerDelay.recordTick()
 	t.Admission.isDisabled.Store(t.policy.NoAdmission)
 	readCount, delay := t.Admission.endTick(t.nodeWait.getLoad(), t.batcher.fanOut)

@@ -22,7 +22,7 @@ const (
 	handoverWindow = 500 * time.Millisecond
 )
 
-// WriteCall asks one node to be the origin of some ops of a batch.
+// WriteCall asks one node to be the origin of some ops of a batch, or to fence them.
 type WriteCall struct {
 	Index     int // Identifies the call within its Write.
 	Peer      *Peer
@@ -34,6 +34,10 @@ type WriteCall struct {
 	parent    int // The index of the failed call that this one repeats, or -1.
 	isPending bool
 	roundTrip time.Duration
+	hedge     *hedgedWrite // Set if the call is hedged, or is a hedge.
+	// fence is set if the call carries no ops, but makes those of OpIndexes visible in the home region.
+	fence     *storageapi.FenceRequest
+	hasFailed bool // The fence must be sent again.
 }
 
 // WriteResult is the outcome of a batch. Every op that is not in Failures is acknowledged.
@@ -64,6 +68,7 @@ type Write struct {
 	mayBeLogged  []bool // Indexed like ops: some attempt had an unknown outcome.
 	deferredOps  []int  // Indexes of the ops to route again at retryAt.
 	retryAt      time.Time
+	skipsFences  bool
 	result       WriteResult
 	request      storageapi.WriteRequest // Reused by buildRequest.
 }
@@ -81,9 +86,12 @@ func (w *Write) Begin(tracker *Tracker, batch *request.Batch, now time.Time) {
 		if op := &w.ops[index]; op.IsEarly || earlyEntities[op.Fingerprint] {
 			earlyEntities[op.Fingerprint] = earlyEntities[op.Fingerprint] || !op.Commutes
 			w.recordFailure(index, api.CodeOpIDEarly)
-		} else if !w.assignOp(index, -1, 0) {
+		} else if !w.assignOp(index, -1, 0, now) {
 			w.recordFailure(index, api.CodeReplicasUnavailable)
 		}
+	}
+	for range w.calls {
+		tracker.writeHedging.recordCall()
 	}
 }
 
@@ -112,12 +120,18 @@ func (w *Write) mayWaitAtOrigin() bool {
 func (w *Write) Advance(now time.Time) (calls []WriteCall, wakeAt time.Time, isDone bool) {
 	firstProbeAt := w.receivedAt.Add(urgentProbeInterval)
 	for index := 0; index < w.sentCount && !now.Before(firstProbeAt); index++ {
-		if call := &w.calls[index]; call.isPending && w.checkOrigin(call, now) {
+		switch call := &w.calls[index]; {
+		case !call.isPending:
+		case call.fence != nil:
+			w.checkFence(index, now)
+		case w.checkOrigin(call, now):
 			w.HandleFailure(index, FailureUnknown, now)
+		default:
+			w.hedgeIfOverdue(index, now)
 		}
 	}
 	if len(w.deferredOps) > 0 && !now.Before(w.retryAt) {
-		w.routeDeferredOps()
+		w.routeDeferredOps(now)
 	}
 	calls, w.sentCount = w.calls[w.sentCount:], len(w.calls)
 	for index := range calls {
@@ -132,21 +146,20 @@ func (w *Write) Advance(now time.Time) (calls []WriteCall, wakeAt time.Time, isD
 	return calls, wakeAt, w.pendingCount == 0 && len(w.deferredOps) == 0
 }
 
-func (w *Write) routeDeferredOps() {
+func (w *Write) routeDeferredOps(now time.Time) {
 	firstIndex := len(w.calls)
 	slices.Sort(w.deferredOps)
 	w.tracker.mutex.Lock()
 	defer w.tracker.mutex.Unlock()
 	for _, index := range w.deferredOps {
-		if !w.assignOp(index, -1, firstIndex) {
+		if !w.assignOp(index, -1, firstIndex, now) {
 			w.recordFailure(index, api.CodeReplicasUnavailable)
 		}
 	}
 	w.deferredOps = nil
 }
 
-// checkOrigin reports whether a pending call must be given up. It brings forward
-// the next probe of a slow origin, so that a silent one is found soon even without reads.
+// checkOrigin reports whether a pending call must be given up.
 func (w *Write) checkOrigin(call *WriteCall, now time.Time) (isLost bool) {
 	delay := now.Sub(call.SendAt) - call.roundTrip
 	if delay < urgentProbeInterval {
@@ -154,20 +167,32 @@ func (w *Write) checkOrigin(call *WriteCall, now time.Time) (isLost bool) {
 	}
 	w.tracker.mutex.Lock()
 	defer w.tracker.mutex.Unlock()
-	if now.Sub(call.Peer.lastProbe) > urgentProbeInterval {
-		call.Peer.probeJitter = 0
-	}
+	call.Peer.hastenProbe(now)
 	return call.Peer.isUnreachable && delay > storageapi.MaxWriteDelay
 }
 
 // CancelCalls fails the ops of calls that Advance has just returned, and that the driver does not send.
 func (w *Write) CancelCalls(calls []WriteCall) {
 	for index := range calls {
-		calls[index].isPending = false
-		w.pendingCount--
-		for _, opIndex := range calls[index].OpIndexes {
-			w.recordFailure(opIndex, api.CodeTimeout)
+		switch call := &w.calls[calls[index].Index]; {
+		case !call.isPending:
+		case call.hedge != nil:
+			w.HandleFailure(call.Index, storageapi.WriteFailure{Code: api.CodeTimeout}, call.SendAt)
+		default:
+			w.failCall(call, api.CodeTimeout)
 		}
+	}
+}
+
+func (w *Write) endCall(call *WriteCall) {
+	call.isPending = false
+	w.pendingCount--
+}
+
+func (w *Write) failCall(call *WriteCall, code api.Code) {
+	w.endCall(call)
+	for _, opIndex := range call.OpIndexes {
+		w.recordFailure(opIndex, code)
 	}
 }
 
@@ -199,28 +224,44 @@ func (w *Write) HandleReply(index int, reply *storageapi.WriteReply, now time.Ti
 		w.HandleFailure(index, storageapi.WriteFailure{Unknown: true, Code: api.CodeInternal}, now)
 		return
 	}
-	call.isPending = false
-	w.pendingCount--
-	w.result.Timestamp = max(w.result.Timestamp, reply.Timestamp)
-	if len(reply.Hidden) > 0 {
-		w.recordHiddenOps(call.OpIndexes, reply)
+	if call.fence != nil {
+		w.handleFenceReply(call, reply)
+		return
 	}
+	w.endCall(call)
+	w.result.Timestamp = max(w.result.Timestamp, reply.Timestamp)
+	if call.hedge != nil {
+		w.handleHedgedReply(call, reply)
+		return
+	}
+	w.result.Hidden = appendHiddenOps(w.result.Hidden, call.OpIndexes, reply)
 	if len(reply.Failures) > 0 && !w.deferForToken(call, reply, now) {
 		w.failOver(index, reply, now)
 	}
+	w.addFences(index, reply)
 }
 
-// recordHiddenOps adds the hidden ops that a reply acknowledges to the result.
-func (w *Write) recordHiddenOps(opIndexes []int, reply *storageapi.WriteReply) {
-	hasFailed := make([]bool, len(opIndexes))
+// markFailures returns, for each of the opCount ops of a call, whether it has failed.
+func markFailures(reply *storageapi.WriteReply, opCount int) []bool {
+	hasFailed := make([]bool, opCount)
 	for _, failure := range reply.Failures {
 		hasFailed[failure.Index] = true
 	}
+	return hasFailed
+}
+
+// appendHiddenOps appends the hidden ops that a reply acknowledges, with their indexes in the batch.
+func appendHiddenOps(hidden []api.HiddenOp, opIndexes []int, reply *storageapi.WriteReply) []api.HiddenOp {
+	if len(reply.Hidden) == 0 {
+		return hidden
+	}
+	hasFailed := markFailures(reply, len(opIndexes))
 	for _, op := range reply.Hidden {
 		if op.Index < len(opIndexes) && !hasFailed[op.Index] {
-			w.result.Hidden = append(w.result.Hidden, api.HiddenOp{Index: opIndexes[op.Index], Entity: op.Entity})
+			hidden = append(hidden, api.HiddenOp{Index: opIndexes[op.Index], Entity: op.Entity})
 		}
 	}
+	return hidden
 }
 
 func (w *Write) failOver(parent int, reply *storageapi.WriteReply, now time.Time) {
@@ -245,7 +286,7 @@ func (w *Write) failOver(parent int, reply *storageapi.WriteReply, now time.Time
 		mayResend := age < writeFailoverWindow && !isResendDue && isSafe && w.mayOtherOriginAccept(failure.Code)
 		mayBeHandover := failure.Code == api.CodeNotReady || failure.Unknown && isBounded
 		switch {
-		case mayResend && w.assignOp(index, parent, firstIndex):
+		case mayResend && w.assignOp(index, parent, firstIndex, now):
 		case mayResend && mayBeHandover && age < handoverWindow:
 			w.deferredOps, w.retryAt = append(w.deferredOps, index), now.Add(pollInterval)
 		default:
@@ -262,55 +303,62 @@ func (w *Write) mayOtherOriginAccept(code api.Code) bool {
 
 // findPinnedEntities returns the entities whose ordered ops must not fail over, because one has an
 // unknown outcome, or because one was acknowledged after an earlier one failed. If the origin has
-// bounded the timestamps, an unknown outcome pins only an entity whose ordered ops are partly
+// bounded the timestamps, an unknown outcome pins only an entity with several ordered ops that are not all
 // deduplicated: a second copy of one op could then outrank the only copy of a later one.
 func (w *Write) findPinnedEntities(opIndexes []int, outcomes []*storageapi.WriteFailure, isBounded bool) map[uint64]bool {
-	hasIdentity, isMixed := map[uint64]bool{}, map[uint64]bool{}
+	haveIdentities, mayReorder := map[uint64]bool{}, map[uint64]bool{}
 	for _, index := range opIndexes {
 		if op := &w.ops[index]; !op.Commutes {
-			if previous, found := hasIdentity[op.Fingerprint]; found && previous != op.HasIdentity {
-				isMixed[op.Fingerprint] = true
-			}
-			hasIdentity[op.Fingerprint] = op.HasIdentity
+			previous, found := haveIdentities[op.Fingerprint]
+			haveIdentities[op.Fingerprint] = op.HasIdentity && (previous || !found)
+			mayReorder[op.Fingerprint] = found && !haveIdentities[op.Fingerprint]
 		}
 	}
 	pinned := map[uint64]bool{} // Has a key for each entity with a failed op.
 	for position, failure := range outcomes {
 		op := &w.ops[opIndexes[position]]
 		if isPinned, hasFailed := pinned[op.Fingerprint]; !op.Commutes && (hasFailed || failure != nil) {
-			pinned[op.Fingerprint] = isPinned || failure == nil || (failure.Unknown && (!isBounded || isMixed[op.Fingerprint]))
+			pinned[op.Fingerprint] = isPinned || failure == nil || (failure.Unknown && (!isBounded || mayReorder[op.Fingerprint]))
 		}
 	}
 	return pinned
 }
 
 // assignOp adds an op to one of the calls from firstIndex on, and reports whether it found an origin.
-func (w *Write) assignOp(opIndex, parent, firstIndex int) bool {
-	origin := w.chooseOrigin(shard.ForFingerprint(w.ops[opIndex].Fingerprint, len(w.tracker.replicas)), parent)
-	if origin == nil {
-		return false
+func (w *Write) assignOp(opIndex, parent, firstIndex int, now time.Time) bool {
+	origin := w.chooseOrigin(w.findShard(opIndex), parent, now)
+	if origin != nil {
+		w.addToCall(opIndex, origin, parent, firstIndex)
 	}
+	return origin != nil
+}
+
+// addToCall adds an op to the call to peer from firstIndex on, which it creates if there is none. The result is valid until the next addToCall.
+func (w *Write) addToCall(opIndex int, peer *Peer, parent, firstIndex int) *WriteCall {
 	index := firstIndex
-	for index < len(w.calls) && w.calls[index].Peer != origin {
+	for index < len(w.calls) && w.calls[index].Peer != peer {
 		index++
 	}
 	if index == len(w.calls) {
 		w.calls = slices.Grow(w.calls, 1)[:index+1] // Keeps the OpIndexes memory of an earlier batch.
-		w.calls[index] = WriteCall{Index: index, Peer: origin, OpIndexes: w.calls[index].OpIndexes[:0], parent: parent, isPending: true, roundTrip: origin.region.roundTrip}
+		w.calls[index] = WriteCall{Index: index, Peer: peer, OpIndexes: w.calls[index].OpIndexes[:0], parent: parent, isPending: true, roundTrip: peer.region.roundTrip}
 		w.pendingCount++
 	}
 	w.calls[index].OpIndexes = append(w.calls[index].OpIndexes, opIndex)
-	return true
+	return &w.calls[index]
 }
 
-// chooseOrigin returns the nearest reachable replica that the op has not been sent to, preferring
-// one that serves the shard. Breakers play no part, so writes stay where the region's reads go.
-func (w *Write) chooseOrigin(id shard.ID, parent int) (origin *Peer) {
+// chooseOrigin returns the nearest reachable replica that the op has not been sent to, preferring one that serves the
+// shard. An eventual op also avoids a silent one. Breakers play no part, so immediate writes stay where the region's reads go.
+func (w *Write) chooseOrigin(id shard.ID, parent int, now time.Time) (origin *Peer) {
 	var lowestCost time.Duration
 	for _, peer := range w.tracker.replicas[id] {
 		cost := peer.region.roundTrip
 		if !peer.serving.Contains(id) {
 			cost += time.Hour
+		}
+		if w.batch.IsEventual && peer.isSilent(now, minLongSilence) {
+			cost += time.Minute
 		}
 		if (origin == nil || cost < lowestCost) && !peer.isUnreachable && !w.wasSentTo(peer, parent) {
 			origin, lowestCost = peer, cost
@@ -338,6 +386,10 @@ func (w *Write) Finish() WriteResult {
 		w.result.Timestamp = w.After()
 	}
 	slices.SortFunc(w.result.Failures, func(a, b storageapi.WriteFailure) int { return cmp.Compare(a.Index, b.Index) })
+	w.result.Hidden = slices.DeleteFunc(w.result.Hidden, func(op api.HiddenOp) bool { // Its fence may have failed.
+		_, hasFailed := slices.BinarySearchFunc(w.result.Failures, op.Index, func(failure storageapi.WriteFailure, index int) int { return failure.Index - index })
+		return hasFailed
+	})
 	slices.SortFunc(w.result.Hidden, func(a, b api.HiddenOp) int { return cmp.Compare(a.Index, b.Index) })
 	return w.result
 }

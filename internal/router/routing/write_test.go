@@ -36,9 +36,9 @@ func TestWriteFailover(t *testing.T) {
 		expectedFailures failures
 	}{
 		"no fault":                 {nil, "a000[0 1 2 3]", nil},
-		"refused ops fail over":    {[]failures{{newRefusal(0), newRefusal(1), newRefusal(3)}}, "a000[0 1 2 3]b000[0 1 3]", nil},
-		"unknown with a timestamp": {[]failures{{newUnknown(2), newUnknown(3)}}, "a000[0 1 2 3]b000[2 3]", nil},
-		"order after a success":    {[]failures{{newRefusal(0), newRefusal(3)}}, "a000[0 1 2 3]b000[3]", failures{newRefusal(0)}},
+		"refused ops fail over":    {[]failures{{newRefusal(0), newRefusal(1), newRefusal(3)}}, "a000[0 1 2 3]b000[0 1 3] fence a000[0 1 3]", nil},
+		"unknown with a timestamp": {[]failures{{newUnknown(2), newUnknown(3)}}, "a000[0 1 2 3]b000[2 3] fence a000[2 3]", nil},
+		"order after a success":    {[]failures{{newRefusal(0), newRefusal(3)}}, "a000[0 1 2 3]b000[3] fence a000[3]", failures{newRefusal(0)}},
 		"order after an unknown":   {[]failures{{newUnknown(0), newRefusal(1)}}, "a000[0 1 2 3]", failures{newUnknown(0), newRefusal(1)}},
 		"unknown is never revised": {[]failures{{newUnknown(2)}, {newRefusal(0)}, {newRefusal(0)}}, "a000[0 1 2 3]b000[2]c000[2]", failures{newUnknown(2)}},
 		"a final refusal":          {[]failures{{expired}}, "a000[0 1 2 3]", failures{expired}},
@@ -49,6 +49,9 @@ func TestWriteFailover(t *testing.T) {
 		sent := ""
 		for calls, _, isDone := write.Advance(m.now); !isDone; calls, _, isDone = write.Advance(m.now) {
 			call, reply := calls[0], storageapi.WriteReply{Timestamp: write.After() + 1}
+			if call.fence != nil {
+				sent, reply.Timestamp = sent+" fence ", write.After()
+			}
 			sent += fmt.Sprint(call.Peer.ID, call.OpIndexes)
 			if call.Index < len(testCase.replies) {
 				reply.Failures = testCase.replies[call.Index]
@@ -61,6 +64,19 @@ func TestWriteFailover(t *testing.T) {
 		if result := write.Finish(); sent != testCase.expectedCalls || !slices.Equal(result.Failures, testCase.expectedFailures) {
 			t.Errorf("%s: calls %s and failures %v, expected %s and %v", name, sent, result.Failures, testCase.expectedCalls, testCase.expectedFailures)
 		}
+	}
+}
+
+// If the second origin took only the first op, its new copy would outrank the second op's only one.
+func TestOrderedOpsWithoutIDsStayAfterUnknownOutcome(t *testing.T) {
+	m := newModel(t, 1, threeNodes, nearRoundTrips)
+	var write Write
+	write.Begin(m.tracker, &request.Batch{Ops: []request.Op{{}, {}}}, m.now)
+	write.Advance(m.now)
+	expected := failures{newUnknown(0), newUnknown(1)}
+	write.HandleReply(0, &storageapi.WriteReply{Timestamp: 1, Failures: expected}, m.now)
+	if calls, _, isDone := write.Advance(m.now); !isDone || !slices.Equal(write.Finish().Failures, expected) {
+		t.Errorf("calls %+v, expected none, and an unknown outcome for both ops", calls)
 	}
 }
 

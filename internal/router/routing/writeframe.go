@@ -43,8 +43,9 @@ type WriteFrame struct {
 	Peer *Peer
 	// SendAt is the time from which the origin counts storageapi.MaxWriteDelay. It precedes the last check of each request's client,
 	// and is no later than the WriteCall.SendAt of any of them. So a request that its Write has given up is refused, even if the router was paused.
-	SendAt time.Time
-	Body   []byte // An encoded storageapi.WriteFrame.
+	SendAt  time.Time
+	Body    []byte // An encoded storageapi.WriteFrame or, if IsFence is set, storageapi.FenceRequest.
+	IsFence bool
 
 	requests []framedRequest
 	reply    storageapi.WriteFrameReply
@@ -61,7 +62,13 @@ var writeFrames = sync.Pool{New: func() any { return new(WriteFrame) }}
 // NewWriteFrame returns a frame that holds only call.
 func NewWriteFrame(write *Write, call *WriteCall, owner WriteOwner) *WriteFrame {
 	f := writeFrames.Get().(*WriteFrame)
-	f.Peer, f.SendAt, f.Body = call.Peer, call.SendAt, storageapi.AppendWriteFrameHeader(f.Body[:0], write.batch.IsEventual)
+	f.Peer, f.SendAt, f.IsFence = call.Peer, call.SendAt, call.fence != nil
+	if f.IsFence {
+		f.Body = call.fence.AppendTo(f.Body[:0])
+		f.requests = append(f.requests, framedRequest{owner, call.Index, len(f.Body)})
+		return f
+	}
+	f.Body = storageapi.AppendWriteFrameHeader(f.Body[:0], write.batch.IsEventual)
 	f.addRequest(write, call, owner)
 	return f
 }

@@ -1,0 +1,29 @@
+package storagenode
+
+import (
+	"time"
+
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/replication"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+)
+
+func (n *Node) handleFence(call *transport.Request) {
+	fence := &replication.Fence{Caller: call}
+	if err := fence.Decode(call.Body); err != nil {
+		call.ReplyError(err)
+	} else if !n.queueInput(func(now time.Duration) { n.machine.BeginFence(now, fence) }) {
+		n.finishFence(fence) // A node that has stopped serves nothing.
+	}
+}
+
+// finishFence replies once the region's top tiers and readers have what the store has.
+func (n *Node) finishFence(fence *replication.Fence) {
+	reply := func() { fence.Caller.(*transport.Request).Reply(new(storageapi.WriteReply).AppendTo(nil)) }
+	if n.options.BeforeWriteReply == nil {
+		reply()
+	} else {
+		n.options.BeforeWriteReply(schema.AllCollections(), time.Now(), reply)
+	}
+}
