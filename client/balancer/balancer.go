@@ -3,7 +3,8 @@
 //
 // A router on a shared machine can be paused for half of the time and still be ready. An equal share of the reads
 // would make many of them late, and no share would hide its recovery and move its load in waves. So a router's share
-// falls gradually as its latency rises above that of the best one. journal/router-choice.md has the measurements.
+// falls gradually as its latency rises above that of the best one, and while more of its reads nearly miss their deadline.
+// journal/router-choice.md has the measurements.
 package balancer
 
 import (
@@ -25,6 +26,16 @@ const (
 	// minIdleWeight lets a router with no request in flight show that it has recovered.
 	minIdleWeight = 0.02
 
+	// A read is a near miss from nearMissShare of its deadline. Pauses cause many of those, and hardly move the latency.
+	nearMissShare = 0.8
+	// A router's share of near misses counts priorReadCount further reads, and is at least minMissShare. A few are then no evidence.
+	priorReadCount = 50
+	minMissShare   = 0.01
+	// A router's penalty rises while it has over twice the best one's share of near misses, and falls otherwise. It changes by at most 1 in
+	// each penaltyTime, because the other routers may lack the room for its load. Its weight is divided by e to that power.
+	penaltyTime = 1500 * time.Millisecond
+	maxPenalty  = 4
+
 	// readsPerHedge limits hedges to 4% of the reads, and maxHedgeCredit limits a burst to 100 hedges.
 	readsPerHedge  = 25
 	maxHedgeCredit = 100 * readsPerHedge
@@ -33,14 +44,16 @@ const (
 )
 
 type routerState struct {
-	// squareSum and sampleCount are decayed to sampledAt. Squares give weight to the slowest reads.
-	squareSum, sampleCount float64
-	sampledAt              time.Time
-	inFlightCount          int
+	// squareSum, missCount and sampleCount are decayed to sampledAt. Squares give weight to the slowest reads.
+	squareSum, missCount, sampleCount float64
+	sampledAt                         time.Time
+	inFlightCount                     int
 	// silentSince is when the router last responded, or when inFlightCount last left 0 if that is later.
 	silentSince time.Time
 	// lastSelection is the value of Balancer.selectionCount at the router's last selection.
 	lastSelection int64
+	penalty       float64
+	penalizedAt   time.Time
 }
 
 // estimateLatency returns seconds. A paused router sends no samples, so the time for which it has owed a response counts too.
@@ -52,9 +65,21 @@ func (r *routerState) estimateLatency(now time.Time) float64 {
 	return latency + resolution.Seconds()
 }
 
+func (r *routerState) estimateMissShare() float64 {
+	return minMissShare + r.missCount/(r.sampleCount+priorReadCount)
+}
+
+func (r *routerState) updatePenalty(bestMissShare float64, now time.Time) {
+	if now.After(r.penalizedAt) {
+		direction := min(math.Log2(r.estimateMissShare()/bestMissShare)-1, 1)
+		step := min(now.Sub(r.penalizedAt), penaltyTime).Seconds() / penaltyTime.Seconds()
+		r.penalty, r.penalizedAt = min(max(r.penalty+direction*step, 0), maxPenalty), now
+	}
+}
+
 func (r *routerState) computeWeight(bestLatency float64, now time.Time) float64 {
 	ratio := min(1, tolerance*bestLatency/r.estimateLatency(now))
-	weight := ratio * ratio * ratio * ratio
+	weight := ratio * ratio * ratio * ratio / math.Exp(r.penalty)
 	if r.inFlightCount == 0 {
 		return max(weight, minIdleWeight)
 	}
@@ -81,9 +106,13 @@ func (b *Balancer) SelectRouter(candidates []int, now time.Time) (selected int) 
 	defer b.mutex.Unlock()
 	b.selectionCount++
 	_, bestLatency := b.findFastest(candidates, now)
-	highestPriority := -1.0
+	highestPriority, bestMissShare := -1.0, math.Inf(1)
+	for _, index := range candidates {
+		bestMissShare = min(bestMissShare, b.routers[index].estimateMissShare())
+	}
 	for _, index := range candidates {
 		router := &b.routers[index]
+		router.updatePenalty(bestMissShare, now)
 		if priority := float64(b.selectionCount-router.lastSelection) * router.computeWeight(bestLatency, now); priority > highestPriority {
 			selected, highestPriority = index, priority
 		}
@@ -133,6 +162,9 @@ func (b *Balancer) RecordRead(index int, latency, deadline time.Duration, now ti
 		decay, router.sampledAt = math.Exp(-now.Sub(router.sampledAt).Seconds()/decayTime.Seconds()), now
 	}
 	router.squareSum, router.sampleCount = router.squareSum*decay+sample*sample, router.sampleCount*decay+1
+	if router.missCount *= decay; latency.Seconds() >= nearMissShare*deadline.Seconds() {
+		router.missCount++
+	}
 }
 
 // PlanHedge adds one read to the budget, and returns how long to wait for its answer before calling SelectHedge.

@@ -128,3 +128,24 @@ func TestLoadMovesWithoutWavesAndReturns(t *testing.T) {
 		}
 	}
 }
+
+// For 20 s, 6% of router 0's reads nearly miss their deadline, against 0.8% of router 1's. Their latencies differ by under 25%.
+func TestRouterWithNearMissesLosesNearlyAllReadsAndRegainsThem(t *testing.T) {
+	const rate, secondCount = 4000, 40
+	b, random, shares := New(2), rand.New(rand.NewPCG(1, 0)), make([]float64, secondCount)
+	for sequence := range rate * secondCount {
+		now, second := start.Add(time.Duration(sequence)*time.Second/rate), sequence/rate
+		router, missShare, latency := b.SelectRouter([]int{0, 1}, now), 0.008, 14*time.Millisecond
+		if router == 0 && second < 20 {
+			missShare = 0.06
+		}
+		if random.Float64() < missShare {
+			latency = 45 * time.Millisecond
+		}
+		b.RecordRead(router, latency, deadline, now)
+		shares[second] += float64(1-router) / rate
+	}
+	if disturbed, recovered := shares[8:20], shares[35:]; slices.Max(disturbed) > 0.05 || slices.Min(recovered) < 0.45 {
+		t.Errorf("router 0's shares were %.2f, expected at most 0.05 after 8 s, and 0.45 again after 35 s", shares)
+	}
+}

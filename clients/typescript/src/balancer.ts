@@ -6,6 +6,11 @@ const MAX_SAMPLE_MS = 250;
 const RESOLUTION_MS = 2;
 const TOLERANCE = 1.25;
 const MIN_IDLE_WEIGHT = 0.02;
+const NEAR_MISS_SHARE = 0.8;
+const PRIOR_READ_COUNT = 50;
+const MIN_MISS_SHARE = 0.01;
+const PENALTY_TIME_MS = 1500;
+const MAX_PENALTY = 4;
 const READS_PER_HEDGE = 25;
 const MAX_HEDGE_CREDIT = 100 * READS_PER_HEDGE;
 const HEDGE_DEADLINE_SHARE = 0.4;
@@ -14,13 +19,16 @@ const HEDGE_DEADLINE_SHARE = 0.4;
 export class RouterLoad {
   /** The value of the Balancer's count of selections at this router's last one. */
   lastSelection = 0;
-  /** It and sampleCount are decayed to sampledAtMs. */
+  /** It, missCount and sampleCount are decayed to sampledAtMs. */
   #squareSum = 0;
+  #missCount = 0;
   #sampleCount = 0;
   #sampledAtMs = -Infinity;
   #inFlightCount = 0;
   /** The last response, or when inFlightCount last left 0 if that is later. */
   #silentSinceMs = 0;
+  #penalty = 0;
+  #penalizedAtMs = -Infinity;
 
   beginRequest(nowMs: number): void {
     if (this.#inFlightCount++ === 0) this.#silentSinceMs = nowMs;
@@ -35,6 +43,7 @@ export class RouterLoad {
   recordRead(latencyMs: number, deadlineMs: number, nowMs: number): void {
     const decay = Math.exp((this.#sampledAtMs - nowMs) / DECAY_TIME_MS);
     this.#squareSum = this.#squareSum * decay + Math.min(latencyMs, deadlineMs, MAX_SAMPLE_MS) ** 2;
+    this.#missCount = this.#missCount * decay + Number(latencyMs >= NEAR_MISS_SHARE * deadlineMs);
     this.#sampleCount = this.#sampleCount * decay + 1;
     this.#sampledAtMs = nowMs;
   }
@@ -44,8 +53,19 @@ export class RouterLoad {
     return Math.max(latencyMs, this.#inFlightCount > 0 ? nowMs - this.#silentSinceMs : 0) + RESOLUTION_MS;
   }
 
+  estimateMissShare(): number {
+    return MIN_MISS_SHARE + this.#missCount / (this.#sampleCount + PRIOR_READ_COUNT);
+  }
+
+  updatePenalty(bestMissShare: number, nowMs: number): void {
+    const direction = Math.min(Math.log2(this.estimateMissShare() / bestMissShare) - 1, 1);
+    const step = Math.min((nowMs - this.#penalizedAtMs) / PENALTY_TIME_MS, 1);
+    this.#penalty = Math.min(Math.max(this.#penalty + direction * step, 0), MAX_PENALTY);
+    this.#penalizedAtMs = nowMs;
+  }
+
   computeWeight(bestLatencyMs: number, nowMs: number): number {
-    const weight = Math.min(1, (TOLERANCE * bestLatencyMs) / this.estimateLatency(nowMs)) ** 4;
+    const weight = Math.min(1, (TOLERANCE * bestLatencyMs) / this.estimateLatency(nowMs)) ** 4 / Math.exp(this.#penalty);
     return this.#inFlightCount > 0 ? weight : Math.max(weight, MIN_IDLE_WEIGHT);
   }
 }
@@ -59,6 +79,8 @@ export class Balancer {
   selectRouter<T extends RouterLoad>(candidates: readonly T[], nowMs: number): T {
     const count = ++this.#selectionCount;
     const bestLatencyMs = findFastest(candidates, nowMs).estimateLatency(nowMs);
+    const bestMissShare = Math.min(...candidates.map((router) => router.estimateMissShare()));
+    for (const router of candidates) router.updatePenalty(bestMissShare, nowMs);
     const selected = findHighest(candidates, (router) => (count - router.lastSelection) * router.computeWeight(bestLatencyMs, nowMs));
     selected.lastSelection = count;
     return selected;

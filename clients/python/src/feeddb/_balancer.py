@@ -13,6 +13,11 @@ MAX_SAMPLE_S = 0.25
 RESOLUTION_S = 0.002
 TOLERANCE = 1.25
 MIN_IDLE_WEIGHT = 0.02
+NEAR_MISS_SHARE = 0.8
+PRIOR_READ_COUNT = 50
+MIN_MISS_SHARE = 0.01
+PENALTY_TIME_S = 1.5
+MAX_PENALTY = 4.0
 READS_PER_HEDGE = 25
 MAX_HEDGE_CREDIT = 100 * READS_PER_HEDGE
 HEDGE_DEADLINE_SHARE = 0.4
@@ -20,19 +25,31 @@ HEDGE_DEADLINE_SHARE = 0.4
 
 @dataclass(slots=True)
 class _RouterState:
-    square_sum: float = 0.0  # It and sample_count are decayed to sampled_at.
+    square_sum: float = 0.0  # It, miss_count and sample_count are decayed to sampled_at.
+    miss_count: float = 0.0
     sample_count: float = 0.0
     sampled_at: float = -math.inf
     in_flight_count: int = 0
     silent_since: float = 0.0  # The last response, or when in_flight_count last left 0 if that is later.
     last_selection: int = 0
+    penalty: float = 0.0
+    penalized_at: float = -math.inf
 
     def estimate_latency(self, now: float) -> float:
         latency_s = math.sqrt(self.square_sum / max(1, self.sample_count))
         return max(latency_s, now - self.silent_since if self.in_flight_count else 0) + RESOLUTION_S
 
+    def estimate_miss_share(self) -> float:
+        return MIN_MISS_SHARE + self.miss_count / (self.sample_count + PRIOR_READ_COUNT)
+
+    def update_penalty(self, best_miss_share: float, now: float) -> None:
+        if now > self.penalized_at:
+            direction = min(math.log2(self.estimate_miss_share() / best_miss_share) - 1, 1)
+            step = min((now - self.penalized_at) / PENALTY_TIME_S, 1)
+            self.penalty, self.penalized_at = min(max(self.penalty + direction * step, 0), MAX_PENALTY), now
+
     def compute_weight(self, best_latency_s: float, now: float) -> float:
-        weight = min(1, TOLERANCE * best_latency_s / self.estimate_latency(now)) ** 4
+        weight = min(1, TOLERANCE * best_latency_s / self.estimate_latency(now)) ** 4 / math.exp(self.penalty)
         return weight if self.in_flight_count else max(weight, MIN_IDLE_WEIGHT)
 
 
@@ -50,6 +67,9 @@ class Balancer:
         with self._lock:
             self._selection_count += 1
             best_latency_s, _ = self._find_fastest(candidates, now)
+            best_miss_share = min(self._routers[index].estimate_miss_share() for index in candidates)
+            for index in candidates:
+                self._routers[index].update_penalty(best_miss_share, now)
 
             def compute_priority(index: int) -> float:
                 router = self._routers[index]
@@ -84,6 +104,7 @@ class Balancer:
             router = self._routers[index]
             decay = math.exp(min(0, router.sampled_at - now) / DECAY_TIME_S)
             router.square_sum = router.square_sum * decay + min(latency_s, deadline_s, MAX_SAMPLE_S) ** 2
+            router.miss_count = router.miss_count * decay + (latency_s >= NEAR_MISS_SHARE * deadline_s)
             router.sample_count = router.sample_count * decay + 1
             router.sampled_at = max(router.sampled_at, now)
 
