@@ -167,8 +167,8 @@ func (s *session) runScenario(ctx context.Context, name string, rate float64) er
 	if err != nil {
 		return err
 	}
-	if s.Dense && slices.Contains(scenario.policies, noTopTierPolicy) {
-		applyNodeLimits(phases)
+	if s.Dense {
+		s.applyNodeShare(phases, slices.Contains(scenario.policies, noTopTierPolicy))
 	}
 	result, err := s.runTrial(ctx, name, rate, phases)
 	if err != nil {

@@ -36,6 +36,18 @@ func ListDenseSweepScenarios() (names []string) {
 // nodeLimits maps the limit of a standard page to that of its call to one of DenseNodeCount nodes.
 var nodeLimits = map[int]int{workload.FeedLimit: 7, workload.SearchLimit: 5}
 
+// applyNodeShare adapts the phases of a dense run. In a sweep, queries that bypass the top tier run
+// alone, which gives their CPU time. The others run under the node's share of the peak's writes.
+func (s *session) applyNodeShare(phases []phase, bypassesTopTier bool) {
+	if bypassesTopTier {
+		applyNodeLimits(phases)
+		return
+	}
+	for index := 0; s.Sweep && index < len(phases); index++ {
+		phases[index].opRate = PeakRate * workload.OpsPerQuery / DenseNodeCount
+	}
+}
+
 // applyNodeLimits changes the queries of phases that do not draw the standard ones.
 func applyNodeLimits(phases []phase) {
 	for index := range phases {
