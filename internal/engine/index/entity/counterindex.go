@@ -194,18 +194,30 @@ func (c *CounterSelector) AddRange(field *Field, minimum, maximum int64) {
 // KeepSelected removes from slots, and from the parallel items, those that are not selected. It returns the remaining number.
 func (c *CounterSelector) KeepSelected(slots []Slot, items []uint32) (count int) {
 	for index := range c.bitmaps {
-		bitmap := &c.bitmaps[index]
-		for _, slot := range slots {
-			prefetch.Line(bitmap.findWord(slot, bitmap.threshold))
-		}
-		count = 0
-		for position, slot := range slots {
-			slots[count], items[count] = slot, items[position]
-			count += int((atomic.LoadUint64(bitmap.findWord(slot, bitmap.threshold)) ^ bitmap.inversion) >> (slot % 64) & 1)
-		}
-		slots = slots[:count]
+		slots = slots[:c.bitmaps[index].keepMembers(slots, items)]
 	}
 	return len(slots)
+}
+
+// keepMembers is KeepSelected for one bitmap. The loop that loads the words does nothing else, so that most cache misses overlap.
+func (b *thresholdBitmap) keepMembers(slots []Slot, items []uint32) (count int) {
+	const batchLength = 128
+	var addresses [batchLength]*uint64
+	var words [batchLength]uint64
+	for start := 0; start < len(slots); start += batchLength {
+		batch := slots[start:min(start+batchLength, len(slots))]
+		for position, slot := range batch {
+			addresses[position] = b.findWord(slot, b.threshold)
+		}
+		for position, address := range addresses[:len(batch)] {
+			words[position] = atomic.LoadUint64(address)
+		}
+		for position, slot := range batch {
+			slots[count], items[count] = slot, items[start+position]
+			count += int((words[position] ^ b.inversion) >> (slot % 64) & 1)
+		}
+	}
+	return count
 }
 
 // CountBitmaps returns the number of bitmaps that ReadGroup reads.
