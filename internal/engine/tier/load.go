@@ -60,8 +60,13 @@ func (s *selection) cancelLoad() {
 	s.load = nil
 }
 
+func (s *selection) isLoadStepDue() bool {
+	return s.load != nil && s.load.isSearched.Load() && !s.pacer.isPaused
+}
+
 func (s *selection) advanceLoad(loadBytes int, now time.Time) {
-	if s.load != nil && s.load.isSearched.Load() && s.adoptSearch() {
+	if s.isLoadStepDue() && s.adoptSearch() {
+		s.pacer.stepSentAt = now
 		s.sendCandidates(len(s.update.changes) + loadBytes)
 	}
 	if s.load != nil {

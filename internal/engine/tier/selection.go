@@ -63,7 +63,7 @@ type selection struct {
 func (s *selection) isBehind() bool { return len(s.pending) > 0 }
 
 func (s *selection) hasWork() bool {
-	return s.hasNewRules || s.withdrawsShards || len(s.unswept) > 0 || (s.load != nil && s.load.isSearched.Load())
+	return s.hasNewRules || s.withdrawsShards || len(s.unswept) > 0 || s.isLoadStepDue()
 }
 
 // extendUpdate adds the changes since the last call to the subscription's update, and then up to loadBytes for a load.

@@ -44,6 +44,7 @@ type subscription struct {
 
 	call     Call // The poll that awaits its update, or nil.
 	polledAt time.Time
+	pacer    loadPacer
 
 	update  update
 	encoded []byte
@@ -64,6 +65,7 @@ func (s *subscription) acceptPoll(received *poll, call Call, now time.Time) erro
 	if s.sequence == 0 {
 		s.repliedAt = now
 	}
+	s.pacer.recordPoll(s.publisher.ShardCount/max(s.shards.Len(), 1), now)
 	s.call, s.polledAt, s.holdTime = call, now, received.holdTime
 	return nil
 }
@@ -105,7 +107,9 @@ func (s *subscription) advance(now time.Time) error {
 		return errExpired
 	}
 	isDue = isDue || s.call != nil && s.hasRecoveredShard()
-	if s.call == nil || !(isDue || s.hasWork() || gate.isAwaited(s.lease)) {
+	isAwaited := gate.isAwaited(s.lease)
+	s.pacer.observeWrites(isAwaited, now)
+	if s.call == nil || !(isDue || s.hasWork() || isAwaited) {
 		return nil
 	}
 	gate.beginUpdate(s.lease, s.collections, now.Add(s.holdTime+leaseMargin+clockMargin), now)

@@ -1,0 +1,44 @@
+package toptier
+
+import (
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+func TestLoadPausesOnlyWhileWritesWaitForTheCopy(t *testing.T) {
+	const applyTime, minStepBytes = 10 * time.Millisecond, 32 << 10
+	for _, hasWrites := range []bool{false, true} {
+		p, stepCount, consecutiveCount := newSynchronousPair(20_000, 512<<20), 0, 0
+		p.demandRule(p.collection.Profiles[0].Name)
+		var collections schema.CollectionSet
+		collections.Add(p.collection.ID)
+		for round, followsStep := 0, false; round < 12; round++ {
+			if hasWrites {
+				p.setState(newEntityKey(round), p.drawState(p.collection.Fields))
+				p.publisher.HoldReply(collections, p.now, func() {}, p.now)
+			}
+			updates := make(updateChannel, 1)
+			p.now = p.now.Add(applyTime)
+			for p.publisher.HandlePoll(p.follower.AppendPoll(nil, p.now), updates, p.now); len(updates) == 0; p.publisher.Advance(p.now) {
+				p.now = p.now.Add(time.Millisecond)
+			}
+			update := <-updates
+			assertion.RequireNoError(t, p.follower.ApplyUpdate(update))
+			isStep := len(update) >= minStepBytes
+			if isStep {
+				stepCount++
+			}
+			if isStep && followsStep {
+				consecutiveCount++
+			}
+			followsStep = isStep
+		}
+		if stepCount < 3 || (consecutiveCount == 0) != hasWrites {
+			t.Errorf("hasWrites %t: %d of %d steps directly follow another, expected at least 3 steps, and pauses only with writes", hasWrites, consecutiveCount, stepCount)
+		}
+		p.close()
+	}
+}
