@@ -40,6 +40,8 @@ type Options struct {
 	// once for every 256 bytes. The default and maximum is 8,388,608; lower values
 	// make searches open more segments.
 	MaxSegmentEntities int
+	// HasFewWriters saves about 3 MiB in a small index. More than a few concurrent writers then wait for each other.
+	HasFewWriters bool
 }
 
 // Index is the in-memory index of one collection. It is safe for concurrent use,
@@ -71,6 +73,9 @@ func New(collection *schema.Collection, options Options) (*Index, error) {
 	index, err := newUnranked(collection, options, nil)
 	if err != nil {
 		return nil, err
+	}
+	if options.HasFewWriters {
+		index.store.UseFewStripes()
 	}
 	index.mutex.Lock()
 	defer index.mutex.Unlock()

@@ -97,7 +97,7 @@ func (c *Copy) ensureIndex(id schema.CollectionID) error {
 	if definition == nil {
 		return fmt.Errorf("collection %d is not in catalog version %d", id, next.catalog.Version)
 	}
-	created, err := index.New(definition, index.Options{ShardCount: c.ShardCount, Secret: next.catalog.Secret, ScratchDirectory: c.ScratchDirectory})
+	created, err := index.New(definition, index.Options{ShardCount: c.ShardCount, Secret: next.catalog.Secret, ScratchDirectory: c.ScratchDirectory, HasFewWriters: true})
 	if err == nil {
 		next.indexes[id], next.minCatalogVersion = created, max(next.minCatalogVersion, definition.ClearedVersion)
 		c.collections.Store(&next)

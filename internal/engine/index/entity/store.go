@@ -28,8 +28,9 @@ type Location struct {
 }
 
 const (
-	stripeCount   = 128
-	slotsPerBlock = 64 // The number of slots that a stripe takes at a time.
+	stripeCount    = 128
+	fewStripeCount = 8
+	slotsPerBlock  = 64 // The number of slots that a stripe takes at a time.
 )
 
 // Store holds the entities of one collection.
@@ -37,12 +38,13 @@ type Store struct {
 	Epochs offheap.Epochs
 	shard.Hasher
 
-	seed    maphash.Seed
-	layout  atomic.Pointer[Layout]
-	arena   arena
-	pages   pagePool
-	ids     [stripeCount]idTable // Apart from the stripes, whose cache lines every write changes.
-	stripes [stripeCount]stripe
+	seed       maphash.Seed
+	stripeMask uint64 // Selects a stripe from a hash.
+	layout     atomic.Pointer[Layout]
+	arena      arena
+	pages      pagePool
+	ids        [stripeCount]idTable // Apart from the stripes, whose cache lines every write changes.
+	stripes    [stripeCount]stripe
 
 	tablesMutex sync.Mutex
 	tables      []slotTable   // Guarded by tablesMutex. Invariant: each has the rows of slotCount slots.
@@ -64,7 +66,7 @@ type stripe struct {
 // NewStore returns an empty store. Large records go to files in scratchDirectory.
 // A store that will be loaded needs the SavedStore.FieldCounts.
 func NewStore(fields []schema.Field, hasher shard.Hasher, scratchDirectory string, fieldCounts ...int) *Store {
-	store := &Store{Hasher: hasher, seed: maphash.MakeSeed()}
+	store := &Store{Hasher: hasher, seed: maphash.MakeSeed(), stripeMask: stripeCount - 1}
 	store.arena.scratchDirectory, store.pages.table = scratchDirectory, offheap.NewTable(pageRowWords)
 	store.arena.smallMemory = offheap.Region{ChunkBytes: chunkBytes, MaxChunks: len(store.arena.chunks)}
 	layout := &Layout{hasher: &store.Hasher, arena: &store.arena}
@@ -77,6 +79,9 @@ func NewStore(fields []schema.Field, hasher shard.Hasher, scratchDirectory strin
 	store.publishLayout(layout)
 	return store
 }
+
+// UseFewStripes suits a store with one or two writers. Each stripe in use takes about 24 KiB. The store must never have had an entity.
+func (s *Store) UseFewStripes() { s.stripeMask = fewStripeCount - 1 }
 
 // Layout returns the layout of the newest schema version. A writer calls it under the entity's lock.
 func (s *Store) Layout() *Layout { return s.layout.Load() }
@@ -233,7 +238,7 @@ func (s *Store) Lock(id []byte) Handle {
 
 func (s *Store) hashID(id []byte) (stripeIndex uint8, hash uint32) {
 	seeded := maphash.Bytes(s.seed, id)
-	return uint8(seeded % stripeCount), skewHash(uint32(seeded >> 32))
+	return uint8(seeded & s.stripeMask), skewHash(uint32(seeded >> 32))
 }
 
 // MaxPrefetchedIDs is the number of ids whose cache misses PrefetchIDs overlaps.
