@@ -8,7 +8,6 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/memorybudget"
-	"github.com/feeddb/feeddb/internal/base/prefetch"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -22,8 +21,7 @@ const (
 	// maxRenderTime is the part of a deadline that is reserved for merging and writing the answer.
 	maxRenderTime = 2 * time.Millisecond
 	// maxPooledReplyBytes bounds the replies that an Answer in the pool still refers to.
-	maxPooledReplyBytes  = 4 << 20
-	maxPrefetchedSources = 16
+	maxPooledReplyBytes = 4 << 20
 )
 
 var errReadOverload = api.Errorf(api.CodeOverloaded, "the region has more queries in progress than it can answer in time")
@@ -110,15 +108,6 @@ func (r *Router) BeginQuery(query *request.Query, caller Caller) *Answer {
 	}
 	answer.beginProfile(&answer.read, current)
 	return answer
-}
-
-// Prefetch starts to load what Resume reads, which has left the cache if the query has waited.
-func (a *Answer) Prefetch() {
-	prefetch.Value(&a.gather)
-	prefetch.Value(&a.rankedPlan)
-	prefetch.Value(&a.tierSearch)
-	prefetch.Value(&a.mailbox)
-	prefetch.Slice(a.rankedPlan.Sources[:min(len(a.rankedPlan.Sources), maxPrefetchedSources)])
 }
 
 // Resume continues a query as far as it can without waiting. Unless the query is done, the caller's task
@@ -302,7 +291,6 @@ func (a *Answer) Release() {
 		call.release()
 	}
 	a.reservation.Release()
-	a.tierSearch.releaseHits()
 	if a.replyBytes <= maxPooledReplyBytes {
 		a.calls, a.query, a.entity.ID, a.replyBytes, a.Refusal = a.calls[:0], nil, nil, 0, nil
 		a.DiscardedHits, a.knownLists, a.exploration.traces = nil, nil, nil

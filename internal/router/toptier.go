@@ -114,26 +114,10 @@ func (t *topTier) close() {
 type tierSearch struct {
 	tier.Search
 	owner      *topTier
-	sliceCount int     // The calls of Yield so far.
-	hitBuffer  *[]byte // From hitBuffers, between the first search and releaseHits.
-}
-
-// hitBuffers gives a search the memory that another has just used. That of its own Answer has left the cache while the query waited.
-var hitBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-func (s *tierSearch) releaseHits() {
-	if s.hitBuffer != nil {
-		*s.hitBuffer = s.SwapHitBuffer(nil)
-		hitBuffers.Put(s.hitBuffer)
-		s.hitBuffer = nil
-	}
+	sliceCount int // The calls of Yield so far.
 }
 
 func (s *tierSearch) SearchShards(shards shard.Set, lists []query.KeyList, limit int) (query.Hits, stream.Coverage) {
-	if s.hitBuffer == nil {
-		s.hitBuffer = hitBuffers.Get().(*[]byte)
-		s.SwapHitBuffer(*s.hitBuffer)
-	}
 	return s.Search.SearchShards(shards, lists, limit, s.owner.readClock())
 }
 

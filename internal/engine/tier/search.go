@@ -139,12 +139,6 @@ func (s *Search) SearchShards(shards shard.Set, lists []query.KeyList, limit int
 	return query.Hits{}, stream.Coverage{}
 }
 
-// SwapHitBuffer replaces the memory of the hits, which ends the validity of the last ones.
-func (s *Search) SwapHitBuffer(buffer []byte) (previous []byte) {
-	previous, s.hits = s.hits.Data, query.Hits{Data: buffer}
-	return previous
-}
-
 func (s *Search) yieldOrStop() {
 	s.yieldCount++
 	if s.yieldCount >= maxYields || (s.TimeLimit > 0 && time.Duration(s.yieldCount)*yieldInterval >= s.TimeLimit) {

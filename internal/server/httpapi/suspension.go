@@ -3,13 +3,10 @@ package httpapi
 import (
 	"bufio"
 	"bytes"
-	"crypto/tls"
 	"sync"
 	"time"
 
 	"github.com/valyala/fasthttp"
-
-	"github.com/feeddb/feeddb/internal/base/prefetch"
 )
 
 // A query spends nearly all of its time waiting for storage nodes, and a busy router has a hundred in progress. fasthttp's
@@ -96,11 +93,6 @@ func (c *connection) suspendQuery(e exchange, run *queryRun, wakeAt time.Time) {
 // resumeQuery leaves the query suspended, or answers it.
 func (c *connection) resumeQuery() (isOpen bool) {
 	run, isDone := c.suspended.run, false
-	run.answer.Prefetch()
-	prefetch.Value(run.query)
-	if encrypted, isEncrypted := c.Conn.(*tls.Conn); isEncrypted {
-		prefetch.Value(encrypted)
-	}
 	if c.suspended.wakeAt, isDone = run.answer.Resume(); !isDone {
 		return true
 	}
