@@ -39,12 +39,21 @@ An entity that has been written has several entries, and would be that many time
 
 `TestExplorationReplay` runs on real processes. Random viewers get two explored hits a page, an upload is explored until its counter has reached the target, and the impressions of a page are written a number of pages later.
 
-REPLAY_TABLE
+| Nodes a region | Uploads; target | Delay, pages | Reached the target | Overshoot in all | Median; p99; maximum | Pages with one call; calls a page |
+|---|---|---|---|---|---|---|
+| 3 | 1,000; 500 | 5,000 | 1,000 | 7.5% | 521; 769; 2,607 | 95.8%; 1.12 |
+| 8 | 1,000; 500 | 5,000 | 1,000 | 6.9% | 522; 731; 1,872 | 90.7%; 1.74 |
+| 3 | 1,000; 500 | 20,000 | 1,000 | 20.5% | 559; 1,321; 3,909 | 93.3%; 1.20 |
+| 16 | 50; 800 | 200 | 50 | 2.7% | 817; 871; 871 | 0.7%; 9.72 |
 
-The overshoot in all is about the impressions in flight, divided by the total. It is not spread evenly: the last few items of a pool that runs empty get every page until their counters catch up.
+Each row is one run. 5,000 pages were 1.4 to 2 s. Halfway, the impressions deviated by 7.2% with 3 nodes and 8.0% with 8, where sampling alone gives 6.3%. With 50 items on 16 nodes it was 4.7% against 5.0%.
+The delay of 20,000 pages misses the target of 20%.
+
+The overshoot in all is 2.5 to 4 times the impressions in flight. No choice that is uniform over the pool avoids that, because the last few items of a pool that runs empty get every page until their counters catch up.
 A steady supply of uploads has no such end. An application bounds it by writing impressions sooner, or with fewer positions.
 
 ## Mistakes
 
 - In `feeddb verify`, 60 of 68 explored pages with missing shards had no explored hit. Some had no reachable node, but a read that waits for a silent node until the deadline also left no time to draw. It now ends up to 4 ms earlier.
+- A draw ran on a copy of the request's scope, so a node with too many long searches could not stop it.
 - [An explored hit used the lists of a missing viewer](bugs/explored-hit-used-the-lists-of-a-missing-viewer.md).

@@ -77,3 +77,5 @@ The page's own cost is the difference, 155 µs in the quiet run. The ratio there
 ## Other queries
 
 Parsing a standard feed went from 31,063 to 31,472 instructions, by cachegrind. Its search took 30.6, 33.1 and 27.3 µs before, and 29.4, 21.1 and 28.1 after, in alternating runs.
+Real processes did not resolve a difference. Both builds side by side on three busy cores, at 1,500 feeds a second each, took 698, 687 and 937 µs a feed before, and 874, 593 and 946 after.
+One after the other at 3,000 a second they took 614, 328 and 422 before, and 565, 492 and 603 after.
