@@ -106,6 +106,9 @@ func TestExplorationIsAboutUniformForEveryPoolSize(t *testing.T) {
 		poolSize        int
 		maxCallsPerPage float64
 	}{{20, 72}, {100, 30}, {200, 14}, {1000, 8}, {3000, 5}, {8000, 0.5}} {
+		if testing.Short() && testCase.poolSize > 1000 { // The time grows with the square of the pool.
+			continue
+		}
 		deviation, callsPerPage := simulateExploration(drawStages[:], 64, testCase.poolSize)
 		t.Logf("%d items: deviation %.3f, %.2f further calls a page", testCase.poolSize, deviation, callsPerPage)
 		if deviation > 0.11 || callsPerPage > testCase.maxCallsPerPage {
