@@ -46,7 +46,9 @@ At first every swipe invalidated that list. But a viewer swipes between any two 
 | 100; 3,000 | 1,602 | 1,449 | 14 |
 | 100,000; 300 | 163,000 | 47,000 | 62 |
 
-The cache sees a duplicate's element before the hidden version that invalidates it, and a lookup takes no shard mutex. So the state takes only provisional stamps, which a duplicate never has.
+A duplicate first invalidated that state, because it may move an increment before a `set`. But the benchmark resends 1% of its batches, and 15% of the lookups of `weights-swipes` missed.
+So the state now ignores a duplicate unless a `set` is under 20 minutes older than its `op_id`. A lookup takes no shard mutex, and can come between a duplicate's element and its hidden version. It then reads the record.
+A review found one more order: a pack inserts its identities first, so another stream's copy can apply before it, as the duplicate. A state that was read in between counted the first copy again. It now knows such ops by their final stamps.
 
 ## The source
 
@@ -62,3 +64,26 @@ Through HTTP, from one Python client, with 200,000 items and nine nodes on three
 | 100,000 | 170 | 72 | 1.5 | 0.66 | 144 | 35, for 50,000 |
 
 A map of 77 MB took 490 ms for its first query, 930 ms to read, and 7 s to import. A body with a million keys is refused after 1.6 s.
+
+## Against a standard feed
+
+`feeddb bench --items 1000000 --viewers 5000 --sweep --rate 1500`, with two storage nodes and a router a region, all on three cores of a busy machine. Three alternating runs of 6 s, in one process:
+
+| Scenario | Proven by the top tier | Calls | Server CPU above idle, µs: median; worst |
+|---|---|---|---|
+| `feed` | 100.0% | 1.00 | 486; 808 |
+| `weights`, 40 keys | 100.0% | 1.00 | 508; 754 |
+| `weights-100` | 100.0% | 1.00 | 563; 743 |
+
+Waking threads is most of that at so low a rate, so it hides the search. In profiles of `weights-swipes`, the tier's search took 0.92 s for weighted feeds and 0.34 s for as many standard ones.
+With its writes, a weighted feed there took 1.09 to 1.40 times the CPU of a standard one, before the cache ignored duplicates. Nothing was measured at the peak rate.
+
+Work without weights is within the noise. Medians of alternating runs on one core each, before and after:
+
+| Benchmark | Runs | Before | After |
+|---|---|---|---|
+| `BenchmarkQuery`, µs: `feed`; `for-you`; `for-you-topics` | 5 | 19.9; 74; 104 | 21.9; 67; 101 |
+| Parsing, µs: a feed; 100 increments | 7 | 2.9; 65 | 2.7; 55 |
+| `BenchmarkNode`, ns: a live op; a packed op; cached lists | 3 | 1,706; 820; 824 | 1,618; 900; 730 |
+
+The runs of one build differed by up to 85%, so a cost of a few percent would not show. `feed` ranged from 18.7 to 30.0 before, and from 20.2 to 23.2 after.

@@ -14,6 +14,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/weights"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 // A set of a weights field must cancel the increments of any number of keys, and free them. Subtracting them, as a
@@ -40,6 +41,8 @@ type WeightsReader struct {
 	// Of the increments that count. latestTime is -1 if there is none.
 	latestTime  int64
 	latestStamp Stamp
+	// finalOps holds the Origin of each increment with a final stamp. Only a duplicate of it may have been applied so far.
+	finalOps []stream.Origin
 
 	sums    sumTable
 	entries []WeightsEntry // By index in sums. The keys alias the Set.
@@ -104,6 +107,9 @@ func (r *WeightsReader) sumIncrements(set Set, halfLife time.Duration, end int64
 		return err
 	}
 	return set.visitWrites(func(write weights.Write, stamp Stamp) error {
+		if write.Kind() == weights.KindIncrement && !stamp.isProvisional() {
+			r.finalOps = append(r.finalOps, stamp.Origin)
+		}
 		if !write.IsAdditive() || stamp.Timestamp.UnixMilli() >= end || r.resetStamp.isLaterOp(stamp) {
 			return nil
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/model/weights"
+	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
 const (
@@ -34,6 +35,11 @@ type WeightsState struct {
 	candidates []WeightsEntry
 	cutoff     WeightsEntry
 	keyBytes   int // Of all keys that have been candidates.
+	// A duplicate writes its element with a final stamp, and then a hidden version. unconfirmedCount counts such elements
+	// whose hidden version has yet to follow. They are not in sums, so the state is current only at 0.
+	unconfirmedCount int
+	// finalOps is that of the reader. While a pack is applied, the first copy of such an op may still follow.
+	finalOps []stream.Origin
 }
 
 // newWeightsState follows ReadMap, and takes its sums. It returns nil if no increment counts, because the first one changes the anchor.
@@ -41,7 +47,7 @@ func (r *WeightsReader) newWeightsState(hasher *shard.Hasher, entries []WeightsE
 	if r.latestTime < 0 {
 		return nil
 	}
-	s := &WeightsState{hasher: hasher, halfLife: r.halfLife, resetStamp: r.resetStamp, anchor: r.computeAnchor(), sums: r.sums}
+	s := &WeightsState{hasher: hasher, halfLife: r.halfLife, resetStamp: r.resetStamp, anchor: r.computeAnchor(), sums: r.sums, finalOps: r.finalOps}
 	r.sums = sumTable{}
 	s.candidates = slices.Clone(weights.SelectLargest(entries, initialCandidateCount+1))
 	for _, entry := range s.candidates {
@@ -63,20 +69,36 @@ func (r *WeightsReader) newWeightsState(hasher *shard.Hasher, entries []WeightsE
 // SizeBytes estimates the state's memory.
 func (s *WeightsState) SizeBytes() int {
 	const fixedBytes, candidateBytes = 400, 32
-	return fixedBytes + s.sums.measureBytes() + candidateBytes*cap(s.candidates) + s.keyBytes
+	return fixedBytes + s.sums.measureBytes() + candidateBytes*cap(s.candidates) + s.keyBytes + 8*cap(s.finalOps)
 }
 
 // ApplyElement takes the next element that is merged into the field's record.
 func (s *WeightsState) ApplyElement(element *Element) (isCurrent bool) {
-	write := weights.Write(element.Value)
-	isFirstCopy := element.Stamp.isProvisional() // A duplicate writes at its floor, with a final stamp.
-	isIncrement := write.HasHeader() && write.Kind() == weights.KindIncrement
-	if !isFirstCopy || !isIncrement || len(write) > maxFollowedWriteBytes {
+	next := decodeVersion(element)
+	write := weights.Write(next.content)
+	switch isIncrement := write.HasHeader() && write.Kind() == weights.KindIncrement; {
+	case !isIncrement || len(write) > maxFollowedWriteBytes:
+		return false
+	case next.flags == versionDuplicate:
+		s.unconfirmedCount--
+		return s.unconfirmedCount >= 0 && s.precedesEveryCopy(write)
+	case next.flags != 0:
+		return false
+	case !element.Stamp.isProvisional():
+		s.unconfirmedCount++
+		return true
+	case slices.Contains(s.finalOps, element.Stamp.Origin):
 		return false
 	}
-	if s.resetStamp.isLaterOp(element.Stamp) {
-		return true
-	}
+	return s.resetStamp.isLaterOp(element.Stamp) || s.addIncrement(write)
+}
+
+// precedesEveryCopy reports whether the latest set is so old that an increment counts wherever a duplicate moves its stamp.
+func (s *WeightsState) precedesEveryCopy(write weights.Write) bool {
+	return s.resetStamp.Timestamp.UnixMilli() < write.GetOpIDTime()-2*api.MaxOpIDAhead.Milliseconds()
+}
+
+func (s *WeightsState) addIncrement(write weights.Write) (isCurrent bool) {
 	factor, anchor := decay.NewFactor(write.GetOpIDTime(), s.halfLife), s.anchor
 	if anchor.Merge(factor.ComputeAnchor()); anchor != s.anchor {
 		return false
@@ -105,7 +127,8 @@ func (s *WeightsState) updateCandidate(entry WeightsEntry) {
 
 // AppendList appends the field's weights.List. isCurrent is false if a key that is no candidate may belong to it.
 func (s *WeightsState) AppendList(buffer []byte) (_ []byte, isCurrent bool) {
-	if s.cutoff.Value != 0 && len(s.candidates) < api.MaxSourceWeights {
+	lacksCandidates := s.cutoff.Value != 0 && len(s.candidates) < api.MaxSourceWeights
+	if lacksCandidates || s.unconfirmedCount > 0 {
 		return buffer, false
 	}
 	return weights.AppendAmountList(buffer, s.hasher, s.candidates), true

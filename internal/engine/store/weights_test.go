@@ -193,6 +193,25 @@ func TestLateSetOfWeightsIsRefusedAfterANewerWrite(t *testing.T) {
 	}
 }
 
+// A pack inserts its identities before it applies its ops, so another stream's copy can apply first, as the duplicate.
+func TestCachedWeightsCountAFirstCopyAfterItsDuplicateOnce(t *testing.T) {
+	h := newWeightsHarness(t, 1, time.Hour, Options{})
+	assertion.RequireNoError(t, h.store.Apply(h.appendToLog(h.LogOp(0, h.newWeightsOp(0, weights.KindIncrement, "dogs", "tea")))))
+	op := h.newWeightsOp(0, weights.KindIncrement, "cats")
+	op.Changes[0].Bytes = weights.Write(op.Changes[0].Bytes).AppendNumber([]byte("golf"), 1e9).AppendNumber([]byte("tea"), 1e9)
+	entries := h.appendToLog(h.LogOp(1, op), h.LogOp(0, op))
+	state, target, err := h.store.resolveEntity(0, op.ID)
+	assertion.RequireNoError(t, err)
+	for index, entry := range entries {
+		op.IsDuplicate = index == 0
+		state.mutex.Lock()
+		err := state.applyDeduplicatedOp(op, &target, crdt.StampOf(op, entry.Timestamp, entry.Origin))
+		state.mutex.Unlock()
+		assertion.RequireNoError(t, err)
+		assertion.RequireNoError(t, h.compareWeightsLists())
+	}
+}
+
 // TestCachedWeightsFollowIncrements has maps of which the cache keeps all keys, and only the largest.
 func TestCachedWeightsFollowIncrements(t *testing.T) {
 	for _, keyCount := range []int{20, 150, 500} {
@@ -209,7 +228,7 @@ func TestCachedWeightsFollowIncrements(t *testing.T) {
 			switch {
 			case step%400 == 399:
 				op = h.newWeightsOp(0, weights.KindSet, keys...)
-			case step%150 == 149:
+			case step%150 == 149, step < 399 && step%3 == 2: // Only a duplicate soon after a set needs a read.
 				op = previous
 			}
 			previous = op
