@@ -12,11 +12,12 @@ import (
 
 const (
 	// A rule is added, or grows by growthFactor, once minMissCount unproven queries have asked for it within one window.
-	minMissCount    = 4
-	growthFactor    = 4
-	missWindow      = 10 * time.Second
-	maxWindowMisses = 4096
-	missCounterSize = 1 << 16
+	minMissCount = 4
+	growthFactor = 4
+	// The window of specific rules is longer, because most searches that repeat at all do so every few seconds or less.
+	generalMissWindow, specificMissWindow = 10 * time.Second, 30 * time.Second
+	// A window also ends once maxWindowMisses distinct rules have been asked for, which take about 1 MiB.
+	maxWindowMisses = 1 << 15
 	// A query asks for a rule for each key of its sources and filters, if it has at most maxDemandedKeys.
 	maxDemandedKeys = 16
 
@@ -26,9 +27,11 @@ const (
 	maxSpecificDivisor     = 32
 	specificShareDivisor   = 4 // All specific rules together. The general rules share the rest.
 
-	// A rule is removed after ruleTimeout without use, or after replacementTimeout if another needs its memory.
-	ruleTimeout        = 2 * time.Minute
-	replacementTimeout = 10 * time.Second
+	// A rule is removed after ruleTimeout without use. If another needs its memory, the rules of a collection are
+	// removed after replacementTimeout, and a specific rule after the window in which it could be earned again.
+	ruleTimeout                = 2 * time.Minute
+	replacementTimeout         = 10 * time.Second
+	specificReplacementTimeout = specificMissWindow
 )
 
 // profileKey identifies a definition of a rank profile.
@@ -72,14 +75,34 @@ type demand struct {
 	// Invariant: each profile that has a rule has exactly one general rule.
 	rules        []*rule
 	tries        map[profileKey]*termTrie[indexedRule] // Immutable.
+	rulesByPlan  map[string]*rule
 	rulesVersion uint64
 	// indexOverheadBytes is the part of the general rules' share that the indexes took when the rules last changed.
 	indexOverheadBytes int
 
-	missCounts      [missCounterSize]uint8 // By the hash of a rule's plan.
-	windowMissCount int
-	windowStart     time.Time
-	encodedPlan     []byte
+	generalMisses, specificMisses missCounter
+	encodedPlan                   []byte
+}
+
+// missCounter counts the demands for each rule within a window of time. The zero value is ready.
+type missCounter struct {
+	counts      map[uint64]uint8 // By the hash of a rule's plan.
+	windowStart time.Time
+}
+
+// recordMiss reports whether it is the last of minMissCount demands for the rule with encodedPlan.
+func (m *missCounter) recordMiss(encodedPlan []byte, window time.Duration, now time.Time) (isDue bool) {
+	if m.counts == nil {
+		m.counts = map[uint64]uint8{}
+	}
+	if len(m.counts) >= maxWindowMisses || now.Sub(m.windowStart) > window {
+		clear(m.counts)
+		m.windowStart = now
+	}
+	hash := xxhash.Sum64(encodedPlan)
+	count := (m.counts[hash] + 1) % minMissCount
+	m.counts[hash] = count
+	return count == 0
 }
 
 func sumSizes(rules []*rule) (sizeBytes int) {
@@ -149,24 +172,21 @@ func (c *Copy) recordFirstUse(plan *query.Plan, now time.Time) {
 
 // recordMiss counts one demand for the rule with plan, and reports whether that rule is absent or below its largest size.
 func (c *Copy) recordMiss(plan *query.Plan, now time.Time) (mayGrow bool) {
-	c.windowMissCount++
-	if c.windowMissCount > maxWindowMisses || now.Sub(c.windowStart) > missWindow {
-		clear(c.missCounts[:])
-		c.windowMissCount, c.windowStart = 0, now
-	}
 	c.encodedPlan = plan.AppendTo(c.encodedPlan[:0])
-	index := slices.IndexFunc(c.rules, func(r *rule) bool { return string(r.plan) == string(c.encodedPlan) })
-	if index >= 0 && c.rules[index].sizeBytes >= c.getMaxSize(c.rules[index]) {
+	known := c.rulesByPlan[string(c.encodedPlan)]
+	if known != nil && known.sizeBytes >= c.getMaxSize(known) {
 		return false
 	}
-	count := &c.missCounts[xxhash.Sum64(c.encodedPlan)%missCounterSize]
-	*count = (*count + 1) % minMissCount
+	misses, window := &c.specificMisses, specificMissWindow
+	if len(plan.Filters) == 0 && len(plan.Text) == 0 {
+		misses, window = &c.generalMisses, generalMissWindow
+	}
 	switch {
-	case *count > 0:
-	case index < 0:
+	case !misses.recordMiss(c.encodedPlan, window, now):
+	case known == nil:
 		c.addRule(plan, now)
-	case c.isLoaded(c.rules[index], now):
-		c.resizeRule(c.rules[index], c.rules[index].sizeBytes*growthFactor, now)
+	case c.isLoaded(known, now):
+		c.resizeRule(known, known.sizeBytes*growthFactor, now)
 	}
 	return true
 }
@@ -222,7 +242,7 @@ func (c *Copy) resizeRule(resized *rule, sizeBytes int, now time.Time) bool {
 		return len(c.rules) < maxRules-schema.MaxProfiles && sumSizes(specific)+sizeBytes-resized.sizeBytes <= c.SizeBytes/specificShareDivisor
 	}
 	if !hasCapacity() {
-		c.removeRules(func(r *rule) bool { return !r.isGeneral() && now.Sub(r.usedAt) > replacementTimeout })
+		c.removeRules(func(r *rule) bool { return !r.isGeneral() && now.Sub(r.usedAt) > specificReplacementTimeout })
 	}
 	if !hasCapacity() {
 		return false
@@ -241,7 +261,9 @@ func (c *Copy) removeRules(shouldRemove func(*rule) bool) {
 
 func (c *Copy) setRules(rules []*rule) {
 	c.rules, c.tries = rules, map[profileKey]*termTrie[indexedRule]{}
+	c.rulesByPlan = make(map[string]*rule, len(rules))
 	for index, r := range rules {
+		c.rulesByPlan[string(r.plan)] = r
 		if c.tries[r.profile] == nil {
 			c.tries[r.profile] = new(termTrie[indexedRule])
 		}
