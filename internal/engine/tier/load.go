@@ -50,7 +50,10 @@ func (s *selection) setRules(rules []*nodeRule) {
 	if s.load != nil && previous[s.load.rule.id] != nil {
 		s.cancelLoad()
 	}
-	s.rules, s.isCompiled, s.hasNewRules, s.needsSweep = rules, false, true, s.needsSweep || len(previous) > 0
+	s.rules, s.isCompiled, s.hasNewRules = rules, false, true
+	for _, removed := range previous {
+		s.recordUnneededBytes(max(removed.loadedBytes, removed.requestedBytes))
+	}
 }
 
 func (s *selection) cancelLoad() {
@@ -156,7 +159,9 @@ func (s *selection) sendCandidates(endBytes int) {
 		}
 		load.candidates = load.candidates[1:]
 	}
-	s.needsSweep = s.needsSweep || load.sizeBytes <= rule.loadedBytes
+	if load.sizeBytes <= rule.loadedBytes {
+		s.recordUnneededBytes(rule.loadedBytes - load.sizeBytes + load.sizeBytes/maxGrowthDivisor)
+	}
 	if rule.loadedBytes == 0 && load.sizeBytes == maxFirstLoadBytes && rule.requestedBytes > maxFirstLoadBytes {
 		rule.loadedAt = time.Time{} // The rest precedes the loads of other rules.
 	}

@@ -17,7 +17,9 @@ const (
 	// maxUpdateBytes bounds the time for which writes wait while a copy applies one update.
 	maxUpdateBytes = 1 << 20
 	// maxBackgroundSteps bounds the entities that one update examines for loads, and for evictions.
-	maxBackgroundSteps    = 4096
+	maxBackgroundSteps = 4096
+	// Up to one part in maxUnneededDivisor of a copy may be members that no rule needs any more.
+	maxUnneededDivisor    = 32
 	minSweepInterval      = time.Second
 	prefetchedChangeCount = 64
 )
@@ -53,9 +55,10 @@ type selection struct {
 	valueLimits       *entity.ValueLimits // Likewise. Nil until the node knows the collection.
 
 	// A sweep evicts the members that no rule needs any more.
-	needsSweep bool
-	sweptAt    time.Time
-	unswept    []uint64
+	needsSweep    bool
+	unneededBytes int // An estimate of their size, as part of a rule's.
+	sweptAt       time.Time
+	unswept       []uint64
 
 	values entity.Values
 }
@@ -259,9 +262,20 @@ func (s *selection) appendValues(record entity.Record) {
 	s.update.changes = buffer
 }
 
+// recordUnneededBytes asks for a sweep once that may free a noticeable part of the copy. A sweep
+// reads every member, and with hundreds of small rules one is removed or loaded again every second.
+func (s *selection) recordUnneededBytes(sizeBytes int) {
+	neededBytes := 0
+	for _, rule := range s.rules {
+		neededBytes += rule.loadedBytes
+	}
+	s.unneededBytes += sizeBytes
+	s.needsSweep = s.needsSweep || s.unneededBytes >= neededBytes/maxUnneededDivisor
+}
+
 func (s *selection) advanceSweep(now time.Time) {
 	if s.needsSweep && len(s.unswept) == 0 && now.Sub(s.sweptAt) >= minSweepInterval {
-		s.needsSweep, s.sweptAt = false, now
+		s.needsSweep, s.sweptAt, s.unneededBytes = false, now, 0
 		s.unswept = s.members.listKeys()
 	}
 	keys := s.unswept[:min(len(s.unswept), maxBackgroundSteps)]
