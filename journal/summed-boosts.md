@@ -60,8 +60,7 @@ The proven share of these pages falls as a collection grows, and no change to th
 
 ## In real processes
 
-The benchmark above asks only for first pages. `feeddb bench --dense` also asks for the next three by cursor, and its pages cost four times as much. With 16 million items, 100 pages a second for each node
-and all processes on five shared cores, `for-you-topics` took 5.1 ms of storage CPU a page, with a p99 of 29 ms on the node, and 99.6% were good. So 500 a second with 62.5 million items is probably still out of reach. That was not run.
-
-In a profile with 5 million items, rows took 32% of the search, dropping the candidates of full values 16%, and the scan itself only 15%. So those pages have far more candidates than the benchmark's. The cause is not established.
-A followed group that fills late on later pages is the first thing to check.
+`feeddb bench --dense` was then only 47.6% good at 500 pages a second, with 6.9 ms of CPU a page. Later pages of a scroll were suspected, and they cost no more than first ones.
+The cause was the limit. A first call asked for enough candidates for any page, which with `diversity` is 50 for each group, and the benchmark had asked for 36, 19 and 8.
+Fifty hits of followed creators need 25 creators, so that group's threshold was low, and 14,500 items of the popular ones were proposed and dropped again.
+The second round is in [summed-scan.md](summed-scan.md).
