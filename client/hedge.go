@@ -51,7 +51,9 @@ func (c *Client) sendWithHedge(ctx context.Context, target *router, outgoing req
 func (c *Client) recordRead(ctx context.Context, target *router, outgoing request, start time.Time, err error) {
 	now := time.Now()
 	latency := now.Sub(start)
-	if isFailed := isRouterFailure(err) && ctx.Err() == nil; isFailed || GetCode(err) == api.CodeOverloaded || GetCode(err) == api.CodeShardMissing {
+	isFailed := isRouterFailure(err) && ctx.Err() == nil
+	isRefused := GetCode(err) == api.CodeOverloaded || GetCode(err) == api.CodeShardMissing
+	if isFailed || isRefused {
 		latency = outgoing.readDeadline
 	}
 	c.routers.balancer.RecordRead(target.index, latency, outgoing.readDeadline, now)
