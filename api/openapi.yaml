@@ -673,10 +673,9 @@ components:
         filters: {type: array, items: {$ref: "#/components/schemas/Filter"}}
         positions: {type: array, maxItems: 100, uniqueItems: true, items: {type: integer, minimum: 0}, description: "Counted from 0, and below the limit."}
     Filter:
-      description: A field with at least one operator. An absent value passes only not_in and not_in_viewer.
+      description: A field with at least one operator, or only any. An absent value passes only not_in, not_in_viewer and an exists of false.
       type: object
       additionalProperties: false
-      required: [field]
       properties:
         field: {type: string}
         in: {$ref: "#/components/schemas/Operands"}
@@ -687,6 +686,8 @@ components:
         gte: {$ref: "#/components/schemas/Operand"}
         lt: {$ref: "#/components/schemas/Operand"}
         lte: {$ref: "#/components/schemas/Operand"}
+        exists: {type: boolean, description: Whether a register has a value that is not an empty list.}
+        any: {type: array, items: {$ref: "#/components/schemas/Filter"}, description: Passes if one of them does.}
     Exclude:
       type: object
       additionalProperties: false

@@ -73,10 +73,10 @@ type Source struct {
 	MaxHits *int `json:"max_hits,omitzero"`
 }
 
-// Filter restricts candidates by one field. An absent value passes only NotIn and NotInViewer.
+// Filter restricts candidates by one field, or has only Any. An absent value passes only NotIn, NotInViewer and an Exists of false.
 // A bound is a number, a time.Time or an RFC 3339 string.
 type Filter struct {
-	Field       string `json:"field"`
+	Field       string `json:"field,omitzero"`
 	In          []any  `json:"in,omitzero"`
 	NotIn       []any  `json:"not_in,omitzero"`
 	InViewer    string `json:"in_viewer,omitzero"`
@@ -85,6 +85,10 @@ type Filter struct {
 	GTE         any    `json:"gte,omitzero"`
 	LT          any    `json:"lt,omitzero"`
 	LTE         any    `json:"lte,omitzero"`
+	// Exists tests whether a register has a value that is not an empty list.
+	Exists *bool `json:"exists,omitzero"`
+	// Any passes if one of its filters does.
+	Any []Filter `json:"any,omitzero"`
 }
 
 // Values converts values to the type of In and NotIn. The result is never nil.

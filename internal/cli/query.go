@@ -22,10 +22,10 @@ func init() { register(newQueryCommand) }
 // queryFlags override and extend the query in file.
 type queryFlags struct {
 	pageFlags
-	file, viewer, cursor           string
-	overrides                      api.QueryRequest
-	deadline                       time.Duration
-	sources, filters, excludedSets []string
+	file, viewer, cursor                       string
+	overrides                                  api.QueryRequest
+	deadline                                   time.Duration
+	sources, filters, anyFilters, excludedSets []string
 }
 
 func newQueryCommand() *cobra.Command {
@@ -56,7 +56,8 @@ A degraded answer is printed with its missing and stale shards, and the exit cod
 	flags.StringArrayVar(&options.sources, "source", nil, "`source` of candidates: "+sourceSyntax)
 	flags.StringVar(&options.overrides.BoostMode, "boost-mode", "", "max or sum of the boosts of the matching sources (default max)")
 	options.addFlags(flags)
-	flags.StringArrayVar(&options.filters, "filter", nil, "`condition`: FIELD=A,B, FIELD!=A,B, FIELD!@VIEWER_SET, or FIELD with >, >=, < or <= and a value")
+	flags.StringArrayVar(&options.filters, "filter", nil, "`condition`: FIELD=A,B, FIELD!=A,B, FIELD!@VIEWER_SET, FIELD? or FIELD!? for whether it has a value, or FIELD with >, >=, < or <= and a value")
+	flags.StringArrayVar(&options.anyFilters, "filter-any", nil, "`conditions` as for --filter, separated by ||, of which one must hold")
 	flags.StringSliceVar(&options.excludedSets, "exclude", nil, "the viewer's `sets` of ids to leave out")
 	command.RunE = connection.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
 		query, err := options.buildQuery(command, arguments)
@@ -133,6 +134,13 @@ func (f *queryFlags) addConditions(query *api.QueryRequest, getSchema schemaGett
 		}
 		query.Sources = append(query.Sources, source)
 	}
+	for _, text := range f.anyFilters {
+		alternatives, err := appendFilters(nil, "a part of --filter-any", alternativeSeparator.Split(text, -1), getSchema)
+		if err != nil {
+			return err
+		}
+		query.Filters = append(query.Filters, api.Filter{Any: alternatives})
+	}
 	query.Filters, err = appendFilters(query.Filters, "--filter", f.filters, getSchema)
 	return cmp.Or(err, f.applyFlags(query, getSchema))
 }
@@ -151,8 +159,10 @@ func appendFilters(filters []api.Filter, flagName string, texts []string, getSch
 const sourceSyntax = "optionally NAME:, then FIELD=A,B or FIELD@VIEWER_SET or FIELD~WORDS or FIELD%VIEWER_WEIGHTS or FIELD%KEY=NUMBER,... or *, then optionally ^BOOST or ^BOOST/MAX_HITS"
 
 var (
-	sourcePattern = regexp.MustCompile(`^(?:([^=@~:]+):\s*)?(?:\*|([^=@~:%]+?)\s*(==?|@|~|%)\s*(.+?))(?:\s*\^\s*([+-]?[\d.][\d.,]*(?:[eE][+-]?\d+)?)(?:\s*/\s*(-?\d+))?\s*)?$`)
-	filterPattern = regexp.MustCompile(`^([^=!<>]+?)\s*(==?|!==?|!@|>=|<=|>|<)\s*(.+)$`)
+	sourcePattern        = regexp.MustCompile(`^(?:([^=@~:]+):\s*)?(?:\*|([^=@~:%]+?)\s*(==?|@|~|%)\s*(.+?))(?:\s*\^\s*([+-]?[\d.][\d.,]*(?:[eE][+-]?\d+)?)(?:\s*/\s*(-?\d+))?\s*)?$`)
+	existsPattern        = regexp.MustCompile(`^([^=!<>?]+?)\s*(!?)\?\s*$`)
+	alternativeSeparator = regexp.MustCompile(`\s*\|\|\s*`)
+	filterPattern        = regexp.MustCompile(`^([^=!<>]+?)\s*(==?|!==?|!@|>=|<=|>|<)\s*(.+)$`)
 )
 
 func parseSource(text string, getSchema schemaGetter) (source api.Source, err error) {
@@ -183,9 +193,12 @@ func parseSource(text string, getSchema schemaGetter) (source api.Source, err er
 }
 
 func parseFilter(text string, getSchema schemaGetter) (filter api.Filter, err error) {
+	if match := existsPattern.FindStringSubmatch(text); match != nil {
+		return api.Filter{Field: match[1], Exists: new(match[2] == "")}, nil
+	}
 	match := filterPattern.FindStringSubmatch(text)
 	if match == nil {
-		return filter, errors.New("expected a field, one of =, !=, !@, >, >=, < and <=, and a value")
+		return filter, errors.New("expected a field, one of =, !=, !@, >, >=, < and <=, and a value; or a field and ? or !?")
 	}
 	filter.Field = match[1]
 	switch operator, operand := match[2], match[3]; operator {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
@@ -44,5 +45,16 @@ func TestQueryIsNotChangedSilently(t *testing.T) {
 		if query, err := (&queryFlags{file: "-"}).buildQuery(command, []string{"videos"}); err == nil {
 			t.Errorf("%s: %+v, expected an error", text, query)
 		}
+	}
+}
+
+func TestFlagsForExistsAndAny(t *testing.T) {
+	flags, query := queryFlags{filters: []string{"title?", "caption=why?"}, anyFilters: []string{"min_age !? || min_age<=16"}}, api.QueryRequest{}
+	err := flags.addConditions(&query, func() (*api.Schema, error) {
+		return &api.Schema{Fields: map[string]api.Field{"min_age": {Type: "number"}}}, nil
+	})
+	const expected = `[{"any":[{"field":"min_age","exists":false},{"field":"min_age","lte":16}]},{"field":"title","exists":true},{"field":"caption","in":["why?"]}]`
+	if actual, _ := json.Marshal(query.Filters); err != nil || string(actual) != expected {
+		t.Errorf("filters %s and error %v, expected %s", actual, err, expected)
 	}
 }

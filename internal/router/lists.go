@@ -67,8 +67,8 @@ func (p *listPartitioner) getLists(callIndex int) []query.KeyList {
 
 // isInCondition reports whether a source or filter compares a field with the viewer's list at index.
 func isInCondition(plan *query.Plan, index int) bool {
-	usesList := func(condition query.Condition) bool { return condition.FromViewer && condition.ViewerList == index }
-	return slices.ContainsFunc(plan.Filters, usesList) || slices.ContainsFunc(plan.Sources, func(source query.Source) bool { return usesList(source.Condition) })
+	usesList := func(condition *query.Condition) bool { return condition.FromViewer && condition.ViewerList == index }
+	return query.ContainsCondition(plan.Filters, usesList) || slices.ContainsFunc(plan.Sources, func(source query.Source) bool { return usesList(&source.Condition) })
 }
 
 // resizeAndEmpty returns count empty slices that reuse the memory of those in buffers.

@@ -55,6 +55,14 @@ func (m *model) matchesCondition(condition *query.Condition, scope *query.Scope,
 	if condition.Operator == query.OperatorAll {
 		return true
 	}
+	if condition.Operator == query.OperatorAny {
+		isUnmet := func(part query.Condition) bool { return !m.matchesCondition(&part, scope, values) }
+		return slices.ContainsFunc(condition.Alternatives, func(parts []query.Condition) bool { return !slices.ContainsFunc(parts, isUnmet) })
+	}
+	if value := m.getValue(values, condition.Field); condition.Operator == query.OperatorExists || condition.Operator == query.OperatorNotExists {
+		exists := !value.IsAbsent() && string(value.AppendJSON(nil)) != "[]"
+		return exists == (condition.Operator == query.OperatorExists)
+	}
 	keys := m.listKeys(m.getValue(values, condition.Field))
 	if condition.Operator == query.OperatorRange {
 		return len(keys) > 0 && condition.Minimum <= keys[0] && keys[0] <= condition.Maximum

@@ -170,6 +170,22 @@ func (g *generator) drawCondition(operator query.Operator, scope *query.Scope) q
 	return condition
 }
 
+func (g *generator) drawResidualFilter(scope *query.Scope) query.Condition {
+	drawExists := func() query.Condition {
+		field := g.drawField(schema.TypeKeyword, schema.TypeKeywords, schema.TypeBoolean, schema.TypeNumber, schema.TypeTimestamp, schema.TypeText, schema.TypeJSON)
+		return query.Condition{Operator: pick(g.Rand, query.OperatorExists, query.OperatorNotExists), Field: field}
+	}
+	if g.IntN(3) == 0 {
+		return drawExists()
+	}
+	filter := query.Condition{Operator: query.OperatorAny}
+	for range pick(g.Rand, 0, 1, 2, 2, 2, 3) {
+		alternative := []query.Condition{g.drawCondition(pick(g.Rand, query.OperatorIn, query.OperatorIn, query.OperatorIn, query.OperatorNotIn, query.OperatorRange), scope), drawExists()}
+		filter.Alternatives = append(filter.Alternatives, pick(g.Rand, alternative[:1], alternative[:1], alternative[:1], alternative[1:], alternative))
+	}
+	return filter
+}
+
 func (g *generator) drawQuery() (*query.Plan, *query.Scope) {
 	plan, scope := &query.Plan{DecayTime: 1000 * g.newestTime}, g.newScope(pick(g.Rand, 1, 3, 10, 50, 300))
 	if len(g.collection.Profiles) > 0 {
@@ -185,6 +201,9 @@ func (g *generator) drawQuery() (*query.Plan, *query.Scope) {
 	}
 	for range pick(g.Rand, 0, 0, 1, 1, 2, 3) {
 		plan.Filters = append(plan.Filters, g.drawCondition(pick(g.Rand, query.OperatorIn, query.OperatorNotIn, query.OperatorRange), scope))
+	}
+	for range pick(g.Rand, 0, 0, 0, 0, 0, 0, 1, 2) {
+		plan.Filters = append(plan.Filters, g.drawResidualFilter(scope))
 	}
 	plan.Text = []byte(g.drawText(pick(g.Rand, 0, 0, 0, 0, 1, 2, 2, 3), 4))
 	plan.HasIDs = g.IntN(20) == 0

@@ -42,7 +42,7 @@ func (d *Draw) appendTo(buffer []byte) []byte {
 
 func (d *Draw) decode(reader *codec.Reader) {
 	d.Count, d.MaxPriority, d.ReplacesSearch = reader.Bounded(api.MaxLimit), reader.Float64(), reader.Bool()
-	d.Filters = readFilters(reader, d.Filters)
+	d.Filters = readFilters(reader, d.Filters, OperatorAny)
 	if d.Count == 0 || !(d.MaxPriority > 0 && d.MaxPriority <= 1) {
 		reader.Failf("a draw has the count %d and the maximum priority %v; expected a positive count and a priority in (0, 1]", d.Count, d.MaxPriority)
 	}

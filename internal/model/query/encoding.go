@@ -119,7 +119,7 @@ func (p *Plan) Decode(data []byte) error {
 	for range reader.Count(10) {
 		p.Sources = append(p.Sources, Source{Condition: readCondition(reader, OperatorText), Boost: reader.Float64()})
 	}
-	p.Filters = readFilters(reader, p.Filters)
+	p.Filters = readFilters(reader, p.Filters, OperatorAny)
 	p.Text = reader.Bytes()
 	p.HasIDs = reader.Bool()
 	for range reader.Count(1) {
@@ -162,18 +162,32 @@ func appendFilters(buffer []byte, filters []Condition) []byte {
 }
 
 // readFilters decodes the output of appendFilters into the memory of filters.
-func readFilters(reader *codec.Reader, filters []Condition) []Condition {
+func readFilters(reader *codec.Reader, filters []Condition, maxOperator Operator) []Condition {
 	filters = filters[:0]
 	for range reader.Count(2) {
-		filters = append(filters, readCondition(reader, OperatorRange))
+		filter := readCondition(reader, maxOperator)
+		if filter.Operator == OperatorText {
+			reader.Failf("a filter has the operator of a text source")
+		}
+		filters = append(filters, filter)
 	}
 	return filters
+}
+
+func (o Operator) hasOperands() bool {
+	return 1<<o&(1<<OperatorIn|1<<OperatorNotIn|1<<OperatorRange|1<<OperatorAny) != 0
 }
 
 func (c *Condition) appendTo(buffer []byte) []byte {
 	buffer = append(buffer, byte(c.Operator), byte(c.Field))
 	switch {
-	case c.Operator == OperatorAll, c.Operator == OperatorText:
+	case !c.Operator.hasOperands():
+		return buffer
+	case c.Operator == OperatorAny:
+		buffer = codec.AppendUvarint(buffer, len(c.Alternatives))
+		for _, alternative := range c.Alternatives {
+			buffer = appendFilters(buffer, alternative)
+		}
 		return buffer
 	case c.Operator == OperatorRange:
 		return codec.AppendUint64(codec.AppendUint64(buffer, c.Minimum), c.Maximum)
@@ -187,7 +201,15 @@ func (c *Condition) appendTo(buffer []byte) []byte {
 func readCondition(reader *codec.Reader, maxOperator Operator) Condition {
 	condition := Condition{Operator: Operator(reader.Bounded(int(maxOperator))), Field: schema.FieldID(reader.Byte())}
 	switch {
-	case condition.Operator == OperatorAll, condition.Operator == OperatorText:
+	case !condition.Operator.hasOperands():
+	case condition.Operator == OperatorAny:
+		for range reader.Count(1) {
+			alternative := readFilters(reader, nil, OperatorNotExists)
+			if ContainsCondition(alternative, func(c *Condition) bool { return c.Operator == OperatorAll }) {
+				reader.Failf("an alternative has a condition without a field")
+			}
+			condition.Alternatives = append(condition.Alternatives, alternative)
+		}
 	case condition.Operator == OperatorRange:
 		condition.Minimum, condition.Maximum = reader.Uint64(), reader.Uint64()
 	case reader.Bool():

@@ -27,16 +27,19 @@ var (
 type Operator uint8
 
 // The operators. For a keywords field, In matches if any element is listed and NotIn if none is.
-// An absent value matches only All and NotIn.
+// An absent value matches only All, NotIn and NotExists.
 const (
-	OperatorAll   Operator = iota // Matches every entity. Sources only.
-	OperatorIn                    // The value's key is in the condition's list.
-	OperatorNotIn                 // The value's key is not in the condition's list. Filters only.
-	OperatorRange                 // Minimum <= key <= Maximum. Filters on counters, numbers and timestamps only.
-	OperatorText                  // The text field has every word of Source.Text. Sources only.
+	OperatorAll       Operator = iota // Matches every entity. Sources only.
+	OperatorIn                        // The value's key is in the condition's list.
+	OperatorNotIn                     // The value's key is not in the condition's list. Filters only.
+	OperatorRange                     // Minimum <= key <= Maximum. Filters on counters, numbers and timestamps only.
+	OperatorText                      // The text field has every word of Source.Text. Sources only.
+	OperatorExists                    // The register has a value that is not an empty list. Filters only.
+	OperatorNotExists                 // Its opposite.
+	OperatorAny                       // All conditions of one of Condition.Alternatives match. Filters only.
 )
 
-// Condition tests one keyword, keywords, counter, number, boolean or timestamp field.
+// Condition tests one field, or combines other conditions.
 type Condition struct {
 	Operator Operator
 	Field    schema.FieldID
@@ -46,6 +49,23 @@ type Condition struct {
 	IsWeighted       bool // Sources with In only. The list is a weights.List.
 	ViewerList       int
 	Minimum, Maximum uint64
+	Alternatives     [][]Condition // Of Any. None of them is an Any.
+}
+
+// ContainsCondition reports whether isMatch holds for one of filters or, for an Any, for a condition in its alternatives.
+func ContainsCondition(filters []Condition, isMatch func(*Condition) bool) bool {
+	for index := range filters {
+		filter := &filters[index]
+		if filter.Operator != OperatorAny && isMatch(filter) {
+			return true
+		}
+		for _, alternative := range filter.Alternatives {
+			if ContainsCondition(alternative, isMatch) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // SharesViewerList reports whether both conditions apply one operator to one field and one list of the viewer.
@@ -141,8 +161,15 @@ func (s *Scope) CountKeys(plan *Plan) (keyCount int) {
 	for index := range plan.Sources {
 		keyCount += s.ResolveKeys(&plan.Sources[index].Condition).Len()
 	}
-	for index := range plan.Filters {
-		keyCount += s.ResolveKeys(&plan.Filters[index]).Len()
+	return keyCount + s.countFilterKeys(plan.Filters)
+}
+
+func (s *Scope) countFilterKeys(filters []Condition) (keyCount int) {
+	for index := range filters {
+		keyCount += s.ResolveKeys(&filters[index]).Len()
+		for _, alternative := range filters[index].Alternatives {
+			keyCount += s.countFilterKeys(alternative)
+		}
 	}
 	return keyCount
 }

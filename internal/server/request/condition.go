@@ -61,49 +61,6 @@ func (p *QueryParser) readSource(value jsontree.Value) (source query.Source) {
 	return source
 }
 
-func (p *QueryParser) readFilters(list jsontree.Value) {
-	if p.hasElements(list, api.MaxConditions) {
-		for _, filter := range list.Elements {
-			p.readFilter(filter)
-		}
-	}
-}
-
-// bounds holds the comparison operators of one filter.
-type bounds struct{ gt, gte, lt, lte jsontree.Value }
-
-// readFilter adds one condition for each list operator of the filter, and one for its bounds.
-func (p *QueryParser) readFilter(value jsontree.Value) {
-	var field, in, notIn, inViewer, notInViewer jsontree.Value
-	var limits bounds
-	if !p.bindObject(value, required("field", &field), optional("in", &in), optional("not_in", &notIn),
-		optional("in_viewer", &inViewer), optional("not_in_viewer", &notInViewer),
-		optional("gt", &limits.gt), optional("gte", &limits.gte), optional("lt", &limits.lt), optional("lte", &limits.lte)) {
-		return
-	}
-	filters := p.query.Plan.Filters
-	if in.IsPresent() {
-		filters = append(filters, p.readListCondition(query.OperatorIn, field, in))
-	}
-	if notIn.IsPresent() {
-		filters = append(filters, p.readListCondition(query.OperatorNotIn, field, notIn))
-	}
-	if inViewer.IsPresent() {
-		filters = append(filters, p.readViewerCondition(query.OperatorIn, field, inViewer))
-	}
-	if notInViewer.IsPresent() {
-		filters = append(filters, p.readViewerCondition(query.OperatorNotIn, field, notInViewer))
-		p.query.ViewerRequired = true
-	}
-	if limits.gt.IsPresent() || limits.gte.IsPresent() || limits.lt.IsPresent() || limits.lte.IsPresent() {
-		filters = append(filters, p.readRangeCondition(field, limits))
-	}
-	if len(filters) == len(p.query.Plan.Filters) {
-		p.rejectf(api.CodeMissingKey, value, "a filter requires one of in, not_in, in_viewer, not_in_viewer, gt, gte, lt, lte")
-	}
-	p.query.Plan.Filters = filters
-}
-
 func (p *QueryParser) readListCondition(operator query.Operator, name, list jsontree.Value) query.Condition {
 	field, fieldType := p.readField(name, p.collection)
 	if fieldType.HasSetRecord() || fieldType == schema.TypeText || fieldType == schema.TypeJSON {

@@ -46,6 +46,7 @@ type QueryParser struct {
 	viewerCollection *schema.Collection // Nil if the query has no viewer.
 	hasher           shard.Hasher
 	listValueCount   int
+	filterCount      int // Of the list that is being read, with nested ones.
 	sourceTextBytes  int
 	keys             []uint64      // The list that is being read.
 	returnedKeys     query.KeyList // The content of the cursor, in the order of its pages.

@@ -125,7 +125,7 @@ Source = TypedDict(
 Filter = TypedDict(
     "Filter",
     {
-        "field": Required[str],
+        "field": str,
         "in": Sequence[Operand],
         "not_in": Sequence[Operand],
         "in_viewer": str,
@@ -134,6 +134,8 @@ Filter = TypedDict(
         "gte": Operand,
         "lt": Operand,
         "lte": Operand,
+        "exists": bool,
+        "any": Sequence["Filter"],
     },
     total=False,
 )

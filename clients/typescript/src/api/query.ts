@@ -53,9 +53,9 @@ export interface Source {
   max_hits?: number;
 }
 
-/** An absent value passes only not_in and not_in_viewer. */
+/** A field with at least one operator, or only any. An absent value passes only not_in, not_in_viewer and an exists of false. */
 export interface Filter {
-  field: string;
+  field?: string;
   in?: readonly Operand[];
   not_in?: readonly Operand[];
   in_viewer?: string;
@@ -64,6 +64,8 @@ export interface Filter {
   gte?: Operand;
   lt?: Operand;
   lte?: Operand;
+  exists?: boolean;
+  any?: readonly Filter[];
 }
 
 /** At most max_hits hits of a page share a value of the keyword field. */

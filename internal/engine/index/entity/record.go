@@ -1,6 +1,7 @@
 package entity
 
 import (
+	"bytes"
 	"iter"
 
 	"github.com/feeddb/feeddb/internal/engine/text"
@@ -99,6 +100,24 @@ func (f *Field) AppendKeys(keys, words []uint64, record Record) []uint64 {
 		}
 	}
 	return keys
+}
+
+// HasValue reports whether a field that is no set has a value other than an empty list.
+func (f *Field) HasValue(words []uint64, record Record) bool {
+	if f.IsFixedWidth() {
+		_, present := f.Key(words)
+		return present
+	}
+	body, present := record.Body(f)
+	switch f.Type {
+	case schema.TypeKeywords:
+		return present && len(body) > 0
+	case schema.TypeJSON:
+		elements, isList := bytes.CutPrefix(body, []byte("["))
+		return present && !(isList && len(bytes.TrimSpace(elements)) == len("]"))
+	default:
+		return present
+	}
 }
 
 // ComputeValueKey returns the nonzero key of the value of a keyword field, or 0 if that is absent.

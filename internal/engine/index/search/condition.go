@@ -35,9 +35,17 @@ func (c *condition) matchesNothing() bool {
 
 // prepareFilters reports whether every filter can match.
 func (s *searcher) prepareFilters() bool {
-	s.rowFilters, s.recordFilters = s.rowFilters[:0], s.recordFilters[:0]
+	s.rowFilters, s.recordFilters, s.residualFilters = s.rowFilters[:0], s.recordFilters[:0], nil
 	for index := range s.plan.Filters {
-		if s.plan.Filters[index].Operator == query.OperatorAll {
+		switch planned := &s.plan.Filters[index]; planned.Operator {
+		case query.OperatorAll:
+			continue
+		case query.OperatorExists, query.OperatorNotExists, query.OperatorAny:
+			filter := s.resolveResidualFilter(planned)
+			if len(filter) == 0 {
+				return false
+			}
+			s.residualFilters = append(s.residualFilters, filter)
 			continue
 		}
 		switch filter := s.resolveCondition(&s.plan.Filters[index], 0); {

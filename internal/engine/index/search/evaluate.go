@@ -95,9 +95,12 @@ func (s *searcher) passesChecks(row *scoredRow) bool {
 	}
 	if row.pending&checkFilters != 0 {
 		for index := range s.recordFilters {
-			filter := &s.recordFilters[index]
-			s.keys = filter.field.AppendKeys(s.keys[:0], row.Words, record)
-			if s.timer.chargeTime(len(s.keys)*lookupNanoseconds) || !filter.matchesKeys(s.keys) {
+			if !s.meetsCondition(&s.recordFilters[index], row.Words, record) {
+				return false
+			}
+		}
+		for _, filter := range s.residualFilters {
+			if !s.passesResidualFilter(filter, row.Words, record) {
 				return false
 			}
 		}

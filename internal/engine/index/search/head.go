@@ -77,7 +77,9 @@ func (s *searcher) defineHead() bool {
 		definition.SourceFields = append(definition.SourceFields, s.sources.fields[index].ID)
 	}
 	slices.Sort(definition.SourceFields)
-	s.headPending = 0
+	if s.headPending = 0; len(s.residualFilters) > 0 {
+		s.headPending = checkFilters
+	}
 	for _, filters := range [...][]condition{s.recordFilters, s.rowFilters} {
 		for index := range filters {
 			switch filter := &filters[index]; {

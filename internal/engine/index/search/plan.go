@@ -53,6 +53,9 @@ func (s *searcher) openSegment(plan *segmentPlan) {
 	if !s.planText(plan) || !s.planFilters(plan, s.recordFilters) || !s.planFilters(plan, s.rowFilters) {
 		return
 	}
+	if !s.planResidualFilters(plan) {
+		return
+	}
 	if s.isComposed {
 		s.planSkippedTerms(plan)
 	}

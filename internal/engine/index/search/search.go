@@ -31,6 +31,7 @@ type searcher struct {
 	timer   timer
 
 	rowFilters, recordFilters []condition
+	residualFilters           []residualFilter
 	counters                  counterFilters // Of rowFilters.
 	exclusions                exclusionSet
 	text                      text.Query
@@ -136,8 +137,11 @@ func (s *searcher) hasPlanFields() bool {
 		return int(id) < len(fields) && fields[id].Type == expected
 	}
 	isValid := func(condition *query.Condition) bool {
-		if condition.Operator == query.OperatorText {
+		switch condition.Operator {
+		case query.OperatorText:
 			return hasType(condition.Field, schema.TypeText)
+		case query.OperatorExists, query.OperatorNotExists:
+			return int(condition.Field) < len(fields) && !fields[condition.Field].Type.HasSetRecord()
 		}
 		return condition.Operator == query.OperatorAll || isFixedWidth(condition.Field) ||
 			(int(condition.Field) < len(fields) && fields[condition.Field].HasTerms() && condition.Operator != query.OperatorRange)
@@ -152,9 +156,7 @@ func (s *searcher) hasPlanFields() bool {
 	for index := range s.plan.Sources {
 		hasFields = hasFields && isValid(&s.plan.Sources[index].Condition)
 	}
-	for index := range s.plan.Filters {
-		hasFields = hasFields && isValid(&s.plan.Filters[index])
-	}
+	hasFields = hasFields && !query.ContainsCondition(s.plan.Filters, func(filter *query.Condition) bool { return !isValid(filter) })
 	hasFields = hasFields && (s.plan.Caps.ValueHits == 0 || hasType(s.plan.Caps.ValueField, schema.TypeKeyword))
 	for _, id := range s.plan.Projection.ValueFields {
 		hasFields = hasFields && hasType(id, schema.TypeKeyword)

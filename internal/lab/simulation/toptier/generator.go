@@ -195,7 +195,12 @@ func (g *generator) drawCondition(r *request, operator query.Operator) query.Con
 
 func (g *generator) addFilter(r *request) {
 	operator := pickOne(g, query.OperatorIn, query.OperatorIn, query.OperatorIn, query.OperatorNotIn, query.OperatorRange)
-	r.plan.Filters = append(slices.Clip(r.plan.Filters), g.drawCondition(r, operator))
+	filter := g.drawCondition(r, operator)
+	if g.drawOneIn(8) {
+		exists := query.Condition{Operator: pickOne(g, query.OperatorExists, query.OperatorNotExists), Field: g.drawField(r.fields, schema.TypeKeyword, schema.TypeKeywords, schema.TypeNumber)}
+		filter = query.Condition{Operator: query.OperatorAny, Alternatives: [][]query.Condition{{filter}, {pickOne(g, exists, g.drawCondition(r, query.OperatorIn))}}}
+	}
+	r.plan.Filters = append(slices.Clip(r.plan.Filters), filter)
 }
 
 func (g *generator) drawRequest(collection *schema.Collection) request {

@@ -83,6 +83,13 @@ func (r *request) matchesCondition(condition query.Condition, state entityState)
 	if condition.Operator == query.OperatorAll {
 		return true
 	}
+	if condition.Operator == query.OperatorAny {
+		isUnmet := func(part query.Condition) bool { return !r.matchesCondition(part, state) }
+		return slices.ContainsFunc(condition.Alternatives, func(parts []query.Condition) bool { return !slices.ContainsFunc(parts, isUnmet) })
+	}
+	if condition.Operator == query.OperatorExists || condition.Operator == query.OperatorNotExists {
+		return len(appendKeys(nil, state.getValue(r.fields, condition.Field))) > 0 == (condition.Operator == query.OperatorExists)
+	}
 	if condition.FromViewer {
 		condition.Keys = r.getList(condition.ViewerList)
 	}
