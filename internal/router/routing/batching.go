@@ -19,6 +19,8 @@ const (
 	// the wakeups of its nodes and the socket writes of its routers, and adds 4 ms to the mean read. A quiet region has the processors to spare.
 	longBatchInterval = 2 * maxBatchInterval
 	minLongBatchCalls = 12
+	// A router that puts fewer calls into each node's batch shortens its waits while some node is often paused.
+	minBusyRouterCalls = 9
 	// The interval is at most batchIntervalPerNode for each storage node, since few nodes are cheap to wake.
 	batchIntervalPerNode = 450 * time.Microsecond
 	// A batch of over maxCallsPerNode saves little, and is a queue on every node.
@@ -34,13 +36,14 @@ const (
 
 // batcher decides when reads call the nodes of the home region. Its fields are guarded by Tracker.mutex.
 type batcher struct {
-	fanOut        int           // The storage nodes of the home region.
-	phase         time.Duration // It differs between regions, whose nodes then do not wake together if they share machines.
-	sendAt        time.Time     // Of the latest batch.
-	routerCount   int           // In the home region. Each is assumed to have this router's load.
-	lastReadAt    time.Time
-	largestPeer   *Peer  // The home node with the most shards, or nil.
-	demandingRead Gather // Stands for all reads of a batch in chooseRoutes.
+	fanOut          int           // The storage nodes of the home region.
+	phase           time.Duration // It differs between regions, whose nodes then do not wake together if they share machines.
+	sendAt          time.Time     // Of the latest batch.
+	routerCount     int           // In the home region. Each is assumed to have this router's load.
+	lastReadAt      time.Time
+	hasLongTailNode bool   // In the home region.
+	largestPeer     *Peer  // The home node with the most shards, or nil.
+	demandingRead   Gather // Stands for all reads of a batch in chooseRoutes.
 	// Moving averages over the reads.
 	readSpacing  time.Duration
 	callShare    float64 // The share of the nodes that a read calls.
@@ -86,10 +89,16 @@ func (b *batcher) chooseInterval() time.Duration {
 	if b.fanOut < minBatchedFanOut || b.overlapShare < minReadOverlap || scaleDuration(callSpacing, minCallsPerNode) > interval {
 		return 0
 	}
-	if interval == maxBatchInterval && minLongBatchCalls*callSpacing <= time.Duration(b.routerCount)*interval {
+	if interval == maxBatchInterval && minLongBatchCalls*callSpacing <= time.Duration(b.routerCount)*interval && !b.needsSlack() {
 		return longBatchInterval
 	}
 	return interval
+}
+
+// needsSlack reports whether reads need their time for hedges more than the region needs its processors.
+// Clients leave a slow router, so only this router's own load counts here.
+func (b *batcher) needsSlack() bool {
+	return b.hasLongTailNode && minBusyRouterCalls*scaleDuration(b.readSpacing, 1/b.callShare) > maxBatchInterval
 }
 
 // joinBatch returns when a read that is ready now makes its calls. It does not wait if its batch would be after latest.
@@ -133,6 +142,9 @@ func (g *Gather) getBatchTime(now time.Time) time.Time {
 	g.batchTime = now
 	if !t.policy.NoBatching {
 		t.batcher.recordRead(now, callShare, t.Admission.reads.inProgress.Load() > g.weight)
+		if hasWaited := len(g.attempts) > 0; hasWaited && t.batcher.needsSlack() {
+			return now
+		}
 		g.batchTime = t.batcher.joinBatch(now, selectEarlier(now.Add(g.Timeout/3), g.Start.Add(g.Timeout*5/8)))
 	}
 	return g.batchTime

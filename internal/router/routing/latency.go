@@ -84,8 +84,10 @@ func (t *Tracker) updateDivertedShares() {
 		}
 	}
 	usualDelay, usualLateShare := findLowerMedian(delays), findLowerMedian(lateShares)
+	t.batcher.hasLongTailNode = false
 	for _, peer := range t.peers {
 		peer.history.divertedShare, peer.history.hasLongTail = 0, peer.history.getLateShare() > longTailShare+2*usualLateShare
+		t.batcher.hasLongTailNode = t.batcher.hasLongTailNode || (peer.region.isHome && peer.history.hasLongTail)
 		if peer.history.getMeanDelay() > usualDelay+minLaneTimeout && !t.queueDelay.isCongested() {
 			peer.history.divertedShare = min(float64(t.findCompletionGap(peer, usualDelay))/float64(maxCompletionGap), 1)
 		}

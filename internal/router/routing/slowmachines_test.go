@@ -157,3 +157,17 @@ func TestCallsMoveToFasterReplicaWithoutWaves(t *testing.T) {
 		t.Errorf("%d remote calls one second after the recovery, expected none", result.remoteCalls)
 	}
 }
+
+func TestLightlyLoadedRouterShortensWaitsBesideOftenPausedNodes(t *testing.T) {
+	for _, testCase := range []struct {
+		hasLongTailNode  bool
+		readsPerInterval time.Duration
+		expected         time.Duration
+	}{{false, 7, longBatchInterval}, {true, 7, maxBatchInterval}, {true, minBusyRouterCalls + 1, longBatchInterval}} {
+		b := batcher{fanOut: 32, routerCount: 2, callShare: 1, overlapShare: 1, hasLongTailNode: testCase.hasLongTailNode}
+		b.readSpacing = maxBatchInterval / testCase.readsPerInterval
+		if actual := b.chooseInterval(); actual != testCase.expected {
+			t.Errorf("%+v: interval %v", testCase, actual)
+		}
+	}
+}
