@@ -33,22 +33,23 @@ func TestSpecificationHasEveryKeyOfTheGoTypes(t *testing.T) {
 	}
 }
 
-func checkKeys(t *testing.T, path string, goType reflect.Type, schema *openapi3.SchemaRef) {
+func checkKeys(t *testing.T, path string, goType reflect.Type, schema *openapi3.SchemaRef, ancestors ...reflect.Type) {
 	switch kind := goType.Kind(); {
 	case schema == nil:
 		t.Errorf("openapi.yaml lacks %s", path)
+	case slices.Contains(ancestors, goType): // A filter contains filters.
 	case kind == reflect.Struct && len(schema.Value.OneOf) > 0: // The first alternative is the object.
 		checkKeys(t, path, goType, schema.Value.OneOf[0])
 	case kind == reflect.Pointer:
 		checkKeys(t, path, goType.Elem(), schema)
 	case kind == reflect.Slice:
-		checkKeys(t, path+"[]", goType.Elem(), schema.Value.Items)
+		checkKeys(t, path+"[]", goType.Elem(), schema.Value.Items, ancestors...)
 	case kind == reflect.Map && goType.Elem().Kind() == reflect.Struct:
 		checkKeys(t, path+".*", goType.Elem(), schema.Value.AdditionalProperties.Schema)
 	case kind == reflect.Struct:
 		for _, field := range reflect.VisibleFields(goType) {
 			if key, _, _ := strings.Cut(field.Tag.Get("json"), ","); key != "" && key != "-" {
-				checkKeys(t, path+"."+key, field.Type, schema.Value.Properties[key])
+				checkKeys(t, path+"."+key, field.Type, schema.Value.Properties[key], append(ancestors, goType)...)
 			}
 		}
 	}

@@ -40,7 +40,6 @@ var composedPlans = []Plan{
 	{Sources: []Source{{Group: 1}}, Caps: Caps{GroupHits: []int{20, 5}}},
 	{Sources: []Source{{}}, Caps: Caps{GroupHits: []int{20}, ValueField: 1, ValueHits: 2}},
 	{Sources: []Source{{Condition: Condition{Operator: OperatorText}, Text: []byte("cat")}}},
-	{Sources: []Source{{}}, SumsBoosts: true, Filters: []Condition{{Operator: OperatorAny, Alternatives: [][]Condition{{{Operator: OperatorNotExists, Field: 1}}, {{Operator: OperatorRange, Maximum: 5}, {Operator: OperatorExists}}}}}},
 }
 
 // The decoder of 0.1.0 refuses a plan that has bytes after its fields.
@@ -54,6 +53,8 @@ func TestCompositionFollowsThePlainPlan(t *testing.T) {
 }
 
 func FuzzDecodeComposedPlan(f *testing.F) {
+	alternatives := [][]Condition{{{Operator: OperatorNotExists, Field: 1}}, {{Operator: OperatorRange, Maximum: 5}, {Operator: OperatorExists}}}
+	f.Add((&Plan{Filters: []Condition{{Operator: OperatorAny, Alternatives: alternatives}}}).AppendTo(nil))
 	for _, plan := range composedPlans {
 		f.Add(plan.AppendTo(nil))
 	}
