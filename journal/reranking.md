@@ -70,9 +70,11 @@ Of what remains, about 40% is the scan of the head, and as much is reading 246 r
 | 1 | 417 | 572 | 1.37 | 100% | 100% |
 | 2 | 754 | 940 | 1.25 | 100% | 95.5% |
 | 3 | 870 | 916 | 1.05 | 98.9% | 95.5% |
+| 4, a later build | 908 | 1,070 | 1.18 | 84.2% | 66.7% |
+| 4, the same again | 846 | 1,145 | 1.35 | 98.2% | 98.9% |
 
-The machine was busy in the second and third runs, which failed the gates on latency. No answer was wrong. At this rate most of a feed's cost is waking threads, which flatters the ratio.
-The page's own cost is the difference, 155 µs in the quiet run. The ratio therefore stays under three while a feed costs over 78 µs in all. It has not been measured at the peak, or on a dense node.
+The machine was busy in all runs but the first, and those failed the gates on latency. In the fourth its load average was 60, the servers got under two cores, writes got `memory_full`, and the gate on calls failed too. No answer was wrong. At this rate most of a feed's cost is waking threads, which flatters the ratio.
+The page's own cost is the difference, 155 µs in the quiet run and up to 298 in the others. With 155, the ratio stays under three while a feed costs over 78 µs in all. It has not been measured at the peak, or on a dense node.
 
 ## Other queries
 
