@@ -73,7 +73,7 @@ Of what remains, about 40% is the scan of the head, and as much is reading 246 r
 | 4, a later build | 908 | 1,070 | 1.18 | 84.2% | 66.7% |
 | 4, the same again | 846 | 1,145 | 1.35 | 98.2% | 98.9% |
 
-The machine was busy in all runs but the first, and those failed the gates on latency. In the fourth its load average was 60, the servers got under two cores, writes got `memory_full`, and the gate on calls failed too. No answer was wrong. At this rate most of a feed's cost is waking threads, which flatters the ratio.
+The machine was busy in all runs but the first, and those failed the gates on latency. In the fourth another program had filled its memory, the servers got under two cores, writes got `memory_full`, and the gate on calls failed too. No answer was wrong. At this rate most of a feed's cost is waking threads, which flatters the ratio.
 The page's own cost is the difference, 155 µs in the quiet run and up to 298 in the others. With 155, the ratio stays under three while a feed costs over 78 µs in all. It has not been measured at the peak, or on a dense node.
 
 ## Other queries
