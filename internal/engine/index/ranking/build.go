@@ -242,7 +242,11 @@ func (b *build) forEachPart(parts []*buildPart, process func(*buildPart)) {
 		return
 	}
 	var group errgroup.Group
-	group.SetLimit(b.parallelism)
+	limit := b.parallelism
+	if limit > 1 {
+		limit++ // The first part is small. In a turn of its own, it would leave the other processors idle during the last part.
+	}
+	group.SetLimit(limit)
 	for _, part := range parts {
 		group.Go(func() error { process(part); return nil })
 	}
