@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/durable"
+	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
 const (
@@ -80,6 +81,10 @@ type imageUsage struct {
 
 func (s *series) getNextDelta() int { return s.firstDelta + len(s.deltas) }
 
+func (s *series) hasImageOf(catalog *schema.Catalog) bool {
+	return s.image != nil && s.image.catalogVersion == catalog.Version
+}
+
 func (s *series) sumUsage() (sizeBytes int64, cost int) {
 	for _, delta := range s.deltas {
 		sizeBytes, cost = sizeBytes+delta.sizeBytes, cost+delta.cost
@@ -99,10 +104,14 @@ func formatDeltaName(number int) string { return fmt.Sprintf("delta-%d", number)
 func (x *savedIndexes) measureDiskBytes() int64 { return x.sizeBytes.Load() + x.stagedBytes.Load() }
 
 func (x *savedIndexes) getDiskHeadroom() int64 {
-	if x.store.options.GetDiskHeadroom == nil {
-		return math.MaxInt64 / 2
+	options := &x.store.options
+	if options.GetDiskHeadroom != nil {
+		return options.GetDiskHeadroom()
 	}
-	return x.store.options.GetDiskHeadroom()
+	if space, err := options.FS.GetDiskUsage(options.Directory); err == nil {
+		return int64(space.AvailBytes / 2)
+	}
+	return math.MaxInt64 / 2 // The file system is in memory.
 }
 
 // crowdsOutData reports whether the files must go, so that they are never the reason for refusing a write.
@@ -128,7 +137,7 @@ func (x *savedIndexes) maintain() error {
 	isDue, err := true, error(nil)
 	if current := x.series.Load(); current != nil {
 		_, cost := current.sumUsage()
-		isDue = cost > entityCount/imageCostDivisor || current.image.catalogVersion != x.store.Catalog().Version
+		isDue = cost > entityCount/imageCostDivisor || !current.hasImageOf(x.store.Catalog())
 		if isUseless := cost > entityCount || entityCount < minCount/2; isUseless || x.crowdsOutData() {
 			err = x.discard()
 		}

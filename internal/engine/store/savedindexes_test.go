@@ -302,6 +302,30 @@ func TestSavedIndexesFollowEvictionsAndFreedEntities(t *testing.T) {
 	}
 }
 
+// An entity that is both indexed and unindexed would stay in the index after a purge.
+func TestEntityEvictedDuringASaveIsLoadedInOneState(t *testing.T) {
+	for evictionStep, stepCount := 1, 1; evictionStep <= stepCount; evictionStep++ {
+		h := newSavingHarness(t, 2, Options{})
+		h.options.Catalog = newRetentionCatalog()
+		h.store.SetCatalog(h.options.Catalog)
+		upload := newOp(0, operation.Change{Kind: operation.KindSet, Field: postedField, Bytes: schema.TimestampValue(h.Now)})
+		assertion.RequireNoError(t, h.store.Apply([]stream.Entry{h.LogOp(0, upload)}))
+		h.runCheckpoint()
+		stepCount = 0
+		h.saveIndexes(func() {
+			if stepCount++; stepCount == evictionStep {
+				h.store.evictExpiredEntities(h.Now.Add(2 * testMaxAge))
+			}
+		})
+		h.runCheckpoint()
+		assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
+		indexedCount, unindexedCount := h.store.CountEntities(), len(h.store.shards[shard.ForEntity(upload.ID, testShardCount)].unindexed)
+		if hasImage := h.store.savedIndexes.series.Load() != nil; !hasImage || indexedCount+unindexedCount != 1 {
+			t.Errorf("step %d: image loaded: %t, %d indexed and %d unindexed entities; expected an image and one entity", evictionStep, hasImage, indexedCount, unindexedCount)
+		}
+	}
+}
+
 func TestSavedIndexesSurviveAddedFieldsAndCollections(t *testing.T) {
 	h := newSavingHarness(t, 1, Options{})
 	h.saveWithDeltas()

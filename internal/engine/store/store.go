@@ -55,7 +55,7 @@ type Options struct {
 	// GetSafeTime returns the time by which expired entities leave the indexes. None do if it is nil or unconfirmed.
 	GetSafeTime func() (safeTime time.Time, isConfirmed bool)
 	// GetDiskHeadroom returns the bytes that the disk can take before writes are refused. The saved indexes give way before that.
-	// Nil means no limit.
+	// Nil means half of the free space.
 	GetDiskHeadroom func() int64
 	Logger          *slog.Logger
 	Registry        prometheus.Registerer
