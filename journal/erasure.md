@@ -26,5 +26,22 @@ Erasure from the log waits for that peer: without the entries it would need a sn
 
 Rewriting after each checkpoint would keep a large node compacting, since a few purges a second reach every shard. A fixed period that a
 large node can afford makes a small one wait for hours for milliseconds of work. So the pause is 20 times the duration of the last
-rewrite, which is 5% of the time, and at most the 6 hours of the earlier sweep. Rewriting only the purged keys' tables was not built: under
-steady purges that is every table, and it needs a durable list of keys.
+rewrite, which is 5% of the time, and at most the 6 hours of the earlier sweep. Rewriting only the purged keys' tables was not built at first: under
+steady purges that is every table, and it seemed to need a durable list of keys.
+
+## Large shards
+
+On a node with 8 shards, 40 purged items reach every shard, so they rewrote the whole store. With the viewers' lists, that is an estimated 135 GB for 9 GB of items.
+
+The list of keys need not be durable: after a restart with unerased purges, the whole shard is rewritten as before. A keyspace of a shard above 256 MiB is now compacted only in the span of each
+collection that has purges, or of each purged entity if the collection has over 1 GiB for each. In `TestPurgeInALargeShardRewritesOnlyItsTables`, whose tables are tiny, one purge keeps 96% of the
+bytes in place, and 78% if its collection, a fifth of the data, is rewritten. It was not measured on a large node.
+
+**The goal is only partly met.** Purged items no longer rewrite the lists, but 40 of them still rewrite the 9 GB of items, and now the 12 GB [image of the indexes](saved-indexes.md) as well.
+
+| Option | Why it was not built |
+|---|---|
+| Each key's span, however many | Pebble moves a purge down one level at a time, and rewrites all that each table overlaps. With tables of 64 to 256 MiB, that is an estimated 1 GiB a key |
+| Tables of 16 MiB | A table still overlaps ten of the next level, so 40 keys rewrite 6 GB |
+| Rewriting one last-level table ourselves, with `IngestAndExcise` | An excise only hides the span in the upper levels, whose files may hold an edit of the entity |
+| Erasing from the image in place | Its checksums form a tree, and the entity's postings are in many blocks. A node under load writes a new image every 12 minutes anyway, and an erasure that finds a newer one writes none |
