@@ -76,7 +76,11 @@ A map of 77 MB took 490 ms for its first query, 930 ms to read, and 7 s to impor
 | `weights-100` | 100.0% | 1.00 | 563; 743 |
 
 Waking threads is most of that at so low a rate, so it hides the search. In profiles of `weights-swipes`, the tier's search took 0.92 s for weighted feeds and 0.34 s for as many standard ones.
-With its writes, a weighted feed there took 1.09 to 1.40 times the CPU of a standard one, before the cache ignored duplicates. Nothing was measured at the peak rate.
+With its writes, a weighted feed there took 1.15 to 1.38 times the CPU of a standard one (2,121 to 2,931, 2,454 to 2,814 and 2,486 to 3,187 µs; 1.09 to 1.40 before the cache ignored duplicates).
+Ignoring duplicates cut the lookup misses of the weighted phase from 15% (91 of 601) to 2% (10 of 521). Nothing was measured at the peak rate.
+
+One run of `weights-swipes` failed the gates `acknowledged`, `good_answers` and `late_answers` with `memory_full`, starting in its phase without weighted queries. Its answers were all correct.
+A node's `feeddb_memory_growth_limit_bytes` was 93 MB (88 GB in a passing run). Another test filled the shared machine's memory from about 15:56 to 16:02, which is the probable cause. The last ratios were measured close to that period: repeat them on the quiet machine.
 
 Work without weights is within the noise. Medians of alternating runs on one core each, before and after:
 
