@@ -9,6 +9,8 @@ import "slices"
 // maxRelayableSize bounds, in bytes, the sum of relayableRun over all streams.
 const maxRelayableSize = 16 << 20
 
+const maxReusedRelayBytes = 32 << 10
+
 // recordRelayableRun copies a run of another origin, which has just been appended, to the end of stream.relayableRun.
 func (m *Machine) recordRelayableRun(stream *streamState, run *Run) {
 	if !stream.isFull() || len(stream.replica.fullPeers) < 2 || run.isPacked {
@@ -46,7 +48,10 @@ func (m *Machine) trimRelayableRuns() {
 			if minReported == relayable.lastSequence() {
 				*relayable = Run{}
 			} else {
-				relayable.trim(minReported, relayable.lastSequence())
+				buffer := relayable.data[:0] // A busy stream would otherwise allocate one in each tick.
+				if relayable.trim(minReported, relayable.lastSequence()); cap(buffer) <= maxReusedRelayBytes {
+					relayable.data = append(buffer, relayable.data...)
+				}
 			}
 			m.relayableSize += relayable.Size()
 		}

@@ -246,7 +246,7 @@ func (n *Node) performActions(actions *replication.Actions) {
 func (n *Node) handleMessage(request *transport.Request) {
 	var err error
 	n.queueInput(func(now time.Duration) { err = n.machine.Receive(now, request.From, request.Body) })
-	transport.Release(request.Body)
+	request.Recycle()
 	if err != nil {
 		n.options.Logger.Warn("ignored a replication message", "error", err)
 	}

@@ -124,8 +124,14 @@ type asyncQueue struct {
 	events          syscall.RawConn
 	submitRequest   func(context uintptr, block *controlBlock) syscall.Errno
 
-	mutex sync.Mutex
-	block controlBlock
+	advance func(uintptr) bool // advanceRequest, bound once.
+
+	// The request in progress.
+	mutex       sync.Mutex
+	block       controlBlock
+	isSubmitted bool
+	errno       syscall.Errno
+	event       completionEvent
 }
 
 // getAsyncQueue returns nil if the kernel refuses asynchronous I/O.
@@ -133,6 +139,7 @@ var getAsyncQueue = sync.OnceValue(newAsyncQueue)
 
 func newAsyncQueue() *asyncQueue {
 	q := &asyncQueue{submitRequest: submitRequest}
+	q.advance = q.advanceRequest
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 || cpu.IsBigEndian {
 		return nil
 	}
@@ -156,35 +163,33 @@ func submitRequest(context uintptr, block *controlBlock) syscall.Errno {
 func (q *asyncQueue) runRequest(block controlBlock) (int, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.block = block
+	q.block, q.isSubmitted = block, false
 	q.block.flags, q.block.eventDescriptor = flagSignalEvent, uint32(q.eventDescriptor)
-	var event completionEvent
-	var errno syscall.Errno
-	isSubmitted := false
 	// Read forgets the signals that precede it, so the request is submitted from within it.
-	err := q.events.Read(func(uintptr) (isDone bool) {
-		if !isSubmitted {
-			errno = q.submitRequest(q.context, &q.block)
-			isSubmitted = errno == 0
-			return !isSubmitted
-		}
-		var noWait unix.Timespec
-		var eventCount uintptr
-		eventCount, _, errno = unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, 1, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&noWait)), 0)
-		if errno == unix.EINTR { // There is no event yet, and a signal is pending.
-			return false
-		}
-		return errno != 0 || eventCount == 1
-	})
-	switch {
+	switch err := q.events.Read(q.advance); {
 	case err != nil:
 		return 0, err
-	case !isSubmitted:
-		return 0, errors.Join(errNotSubmitted, errno)
-	case errno != 0:
-		return 0, errno
-	case event.result < 0:
-		return 0, syscall.Errno(-event.result)
+	case !q.isSubmitted:
+		return 0, errors.Join(errNotSubmitted, q.errno)
+	case q.errno != 0:
+		return 0, q.errno
+	case q.event.result < 0:
+		return 0, syscall.Errno(-q.event.result)
 	}
-	return int(event.result), nil
+	return int(q.event.result), nil
+}
+
+func (q *asyncQueue) advanceRequest(uintptr) (isDone bool) {
+	if !q.isSubmitted {
+		q.errno = q.submitRequest(q.context, &q.block)
+		q.isSubmitted = q.errno == 0
+		return !q.isSubmitted
+	}
+	var noWait unix.Timespec
+	var eventCount uintptr
+	eventCount, _, q.errno = unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, 1, uintptr(unsafe.Pointer(&q.event)), uintptr(unsafe.Pointer(&noWait)), 0)
+	if q.errno == unix.EINTR { // There is no event yet, and a signal is pending.
+		return false
+	}
+	return q.errno != 0 || eventCount == 1
 }

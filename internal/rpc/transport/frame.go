@@ -90,8 +90,8 @@ func readFrame(reader *bufio.Reader, maxBodySize uint32) (frame, error) {
 		decoded.body, err = reader.Peek(int(bodySize))
 		_, _ = reader.Discard(len(decoded.body))
 		return decoded, err
-	case decoded.kind == kindMessage || bodySize == 0:
-		decoded.body = make([]byte, bodySize) // Handlers keep one-way bodies, so these are not rounded up.
+	case bodySize == 0:
+		decoded.body = []byte{}
 	default:
 		decoded.body = allocateBuffer(int(bodySize))
 		if decoded.kind.isPart() {

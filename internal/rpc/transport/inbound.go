@@ -22,7 +22,7 @@ const (
 // Request is a received call or one-way message.
 type Request struct {
 	From shardmap.NodeID
-	// Body belongs to the handler until Reply or ReplyError, and permanently in a one-way message.
+	// Body belongs to the handler until Reply or ReplyError, and in a one-way message until Recycle.
 	Body []byte
 	// Received is when the request would have arrived at the connection's usual transit time. Its age
 	// therefore includes time in the sender's queue, in a partition, and in the socket while this node was paused.
@@ -44,6 +44,16 @@ func (r *Request) ReleaseReader() {
 		c.isInHandler.Store(false)
 		c.sender.endDeferral()
 		c.transport.startGoroutine(c.runReader)
+	}
+}
+
+// Recycle ends the use of a one-way message, or of a call that has been answered, and of its Body. Memory that was used
+// a moment ago is in the processor's caches, and new memory is not. Only the handler may call it, as its last use of r.
+func (r *Request) Recycle() {
+	Release(r.buffer)
+	r.buffer = nil
+	if r.reader != nil {
+		r.reader.spareRequest = r
 	}
 }
 
@@ -88,6 +98,7 @@ type inboundConnection struct {
 	hasBacklog   bool // More input was buffered behind the previous frame.
 	backlogStart time.Time
 	isIdentified bool
+	spareRequest *Request
 
 	// needsHeartbeat is set if a frame has arrived since the last one was sent.
 	needsHeartbeat atomic.Bool
@@ -166,14 +177,18 @@ func (c *inboundConnection) receiveFrame(received frame) error {
 		c.backlogStart = now
 	}
 	c.hasBacklog = c.reader.Buffered() > 0
-	request := &Request{From: hello.from, Body: received.body, Received: now.Add(-excessTransit), ReaderDelay: now.Sub(c.backlogStart)}
+	request := c.spareRequest
+	if c.spareRequest = nil; request == nil {
+		request = new(Request)
+	}
+	*request = Request{From: hello.from, Body: received.body, buffer: received.body, Received: now.Add(-excessTransit), ReaderDelay: now.Sub(c.backlogStart)}
 	c.needsHeartbeat.Store(true)
 	switch received.kind {
 	case kindHeartbeat, kindHello:
 		return nil
 	case kindMessage:
 	case kindCall:
-		request.connection, request.callID, request.buffer = c, received.callID, received.body
+		request.connection, request.callID = c, received.callID
 	default:
 		return newFrameKindError(received.kind)
 	}

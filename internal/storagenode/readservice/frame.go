@@ -67,6 +67,7 @@ func (s *Service) handleQueryFrame(request *transport.Request) {
 	frame.firstRun.begin(s, frame, 0, maxInlineDelay-request.ReaderDelay)
 	frame.firstRun.runQueries()
 	if !frame.isShared {
+		request.Recycle()
 		queryFrames.Put(frame)
 	}
 }
