@@ -21,3 +21,5 @@ One more wakeup for each commit, on nodes with one processor.
 ## Test
 
 `TestEveryAsyncAppendIsSyncedByARequestOrABlockingCall` in `engine/wal`. The fix was not run under gVisor.
+
+The single request has since returned where the kernel is known to honor the flag: see [node-write-path.md](../node-write-path.md#one-request-for-a-commit).
