@@ -125,8 +125,9 @@ func (p *Publisher) HoldReply(collections schema.CollectionSet, appliedAt time.T
 func (p *Publisher) Advance(now time.Time) (wakeAt time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	hasDueUpdate := slices.ContainsFunc(p.subscriptions, func(s *subscription) bool { return s.call != nil && s.isDue(now, false) })
 	for _, s := range slices.Backward(p.subscriptions) {
-		if err := s.advance(now); err != nil {
+		if err := s.advance(now, hasDueUpdate); err != nil {
 			p.removeSubscription(s, err, now)
 			continue
 		}

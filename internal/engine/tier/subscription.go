@@ -92,6 +92,15 @@ func (s *subscription) setRules(definitions []ruleDefinition) error {
 
 func (s *subscription) getDueTime() time.Time { return s.repliedAt.Add(s.holdTime) }
 
+// isDue reports whether the hold time has passed, or half of it if another copy's update is due. The copies' updates thus fall into
+// step. They share a wakeup, and each after the first finds the changed entities in the processor's cache.
+func (s *subscription) isDue(now time.Time, hasDueUpdate bool) bool {
+	if hasDueUpdate {
+		now = now.Add(s.holdTime / 2)
+	}
+	return !now.Before(s.getDueTime())
+}
+
 func (s *subscription) hasWork() bool { return slices.ContainsFunc(s.selections, (*selection).hasWork) }
 
 // scaleToShards returns the subscription's part of a size that is meant for all shards.
@@ -101,8 +110,8 @@ func (s *subscription) scaleToShards(sizeBytes int) int {
 
 // advance answers the waiting poll if a write waits for the copy, a rule is loading,
 // a stale shard has become current, or the hold time has passed.
-func (s *subscription) advance(now time.Time) error {
-	gate, isDue := &s.publisher.gate, !now.Before(s.getDueTime())
+func (s *subscription) advance(now time.Time, hasDueUpdate bool) error {
+	gate, isDue := &s.publisher.gate, s.isDue(now, hasDueUpdate)
 	if s.call == nil && now.Sub(s.repliedAt) > subscriptionTimeout {
 		return errExpired
 	}
