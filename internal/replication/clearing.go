@@ -40,7 +40,7 @@ func (m *Machine) AppendClearingOps(now time.Duration, id shard.ID, payloads [][
 		stream := m.appendOwnEntry(replica)
 		replica.reclaim.clearingStream, replica.reclaim.clearingEnd = stream, stream.appended
 	}
-	m.scheduleWrite(0, false)
+	m.scheduleWrite(0)
 	m.pipelines.scheduleCommit(m.now, 0)
 	return true
 }

@@ -73,10 +73,6 @@ func (p *pipelineSet) scheduleLazyCommit(now time.Duration) {
 	p.scheduleCommit(now, max(lazyCommitDelay, p[PipelineLive].takenAt+lazyCommitInterval-now))
 }
 
-func (p *pipelineSet) getTimeSinceLiveCommit(now time.Duration) time.Duration {
-	return now - p[PipelineLive].takenAt
-}
-
 // getCommitDeadline returns when the next live batch is due, if that is after now, and otherwise 0.
 func (p *pipelineSet) getCommitDeadline(now time.Duration) deadline {
 	if dueAt := p[PipelineLive].dueAt; !dueAt.hasPassed(now) {

@@ -43,8 +43,6 @@ type applyWorker struct {
 	nextYield  time.Time
 	pause      time.Duration // Owed to the throttle.
 	err        error
-	// sharesProcessor is set if nothing else runs during a live batch: no query, no confirmation and no timer.
-	sharesProcessor bool
 }
 
 func newApplier(throttle *mergeThrottle) *applier {
@@ -54,9 +52,7 @@ func newApplier(throttle *mergeThrottle) *applier {
 		// Only an idle processor polls the network promptly, and a yielding worker is never idle.
 		workerCount = max(runtime.GOMAXPROCS(0)-1, 1)
 	}
-	workers := make([]applyWorker, min(workerCount, maxApplyWorkers))
-	workers[0].sharesProcessor = runtime.GOMAXPROCS(0) == 1
-	return &applier{throttle: throttle, workers: workers}
+	return &applier{throttle: throttle, workers: make([]applyWorker, min(workerCount, maxApplyWorkers))}
 }
 
 func (a *applier) apply(store storage.Store, runs []replication.Run) (err error) {
@@ -117,9 +113,6 @@ func (w *applyWorker) applyRuns(store storage.Store, runs []replication.Run, thr
 }
 
 func (w *applyWorker) endSlice() {
-	if w.throttle == nil && w.sharesProcessor && len(w.entries) == sliceLength {
-		concurrency.YieldProcessor()
-	}
 	if w.throttle == nil || len(w.entries) == 0 && time.Since(w.sliceStart) < minPackSlice {
 		return
 	}

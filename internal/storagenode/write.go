@@ -108,7 +108,7 @@ func collectCollections(ops []replication.Op) (collections schema.CollectionSet)
 
 // appendWrite gives a prepared write to the Machine. The caller holds the mutex.
 func (n *Node) appendWrite(now time.Duration, pending *pendingWrite) {
-	pending.write.PushDelay, pending.write.IsUrgent = 0, !pending.request.IsInRound && !pending.frame.IsEventual
+	pending.write.PushDelay = 0
 	if pending.request.IsInRound {
 		pending.write.PushDelay = n.getWriteRound(pending.frame.IsEventual).recordArrival(pending.call.From, now)
 	}
