@@ -1,0 +1,91 @@
+# Answers on slow machines
+
+## Problem
+
+In the scenario `slow-machines`, every process is paused for 5% of the time, and in each region one router and one storage node for 40%, and three more nodes for 20%.
+At 12,000 queries/s on 32 nodes a region, 89% of the answers were good and 9.6% were refused, while 17 of the machine's 32 cores were idle.
+
+## Where the time went
+
+One run of `2eadcfb` with 1 million items, 10 s, on one 32-core machine, so not at full size. Times are in ms, from 734 traced feeds and 157 searches that were admitted.
+The limit is two of the fastest round trips that were seen, and 0.1 ms of work.
+
+| Step | Limit | Median | Slowest 1% |
+|---|---|---|---|
+| A feed in the router's socket | 0 | 0.8 | 27 |
+| Its wait for a batch | 0 | 1.2 | 8.9 |
+| Its lookup in transit; on the node | 1.0; 0 | 3.0; 1.2 | 24; 18 |
+| After the reply | 0.1 | 0.3 | 29 |
+| **A feed in all** | 1.1 | 11.5 | 50 |
+| A search, until half of the replies | 1.0 | 4.5 | 21 |
+| Until 90% | 1.0 | 7.1 | 21 |
+| Until the last | 1.0 | 14.5 | 47 |
+| **A search in all** | 1.1 | 15.9 | 49 |
+| An `immediate`; `eventual` write in region a | 13.4 | 25; 112 | 86; 178 |
+
+| Cores | Computing | System calls | Waiting for a core |
+|---|---|---|---|
+| 6 routers | 3.2 | 1.8 | 1.7 |
+| 96 storage nodes | 4.4 | 2.6 | 18.4 |
+
+So the machines mostly waited. The last reply came from one of the five worst nodes in a third of the searches. It was slow on its node in 48 cases, slow in transit in 36, and unanswered in 10. None had more work.
+
+**The refusals came from the paused routers.** A read waits for its router three times: in the socket, for its batch and after its reply. With pauses of 8 ms for 40% of the time, the sum passes the 8 ms that meant saturation, at any load.
+Admission could not simply go: without it, 82% were good and the p99 was 249 ms, because such a router is also nearly full with half of its region's queries.
+
+## The model
+
+The model of `routing` got the same pauses, jitter, and a router with one thread. It reproduced the 10% of refusals and the exhausted hedge budget.
+Good answers, as means of 5 or 10 seeds of 4 to 8 s. Region a is 12 ms from the nearest other, and c is 22 ms. Their router is paused for 5% of the time, and 2% of the feeds are unproven.
+
+| Change, cumulative | Region a | Region c | A router paused for 40%, at 2,000 queries/s |
+|---|---|---|---|
+| Before | 99.78% | 99.49% | 85.3%, 10.6% refused |
+| A wait counts only if the router has not run out of work lately | 99.81% | 99.44% | 90.7%, none refused |
+| A moving share of calls replaces the breaker's test for slowness | 99.80% | 99.44% | 91.1% |
+| One late timer no longer ends later reads early, or makes nodes look slow | 99.83% | 99.60% | 91.5% |
+| Hedges by each node's tail, and back to a node at home that was only paused | 99.91% | 99.76% | 92.1% |
+| No hedge of a queued call; reserves by priority; remote calls skip the batch | 99.91% | 99.72% | Not run |
+
+The last row changed nothing here, and most of the single faults below. Differences under 0.05 points are noise, because failures come in bursts.
+With 3% of the feeds unproven, and after [batches of 16 ms](read-batches.md) had arrived:
+
+| Change, cumulative | Region a | Region c |
+|---|---|---|
+| Before | 99.65% | 99.23% |
+| No 16 ms interval beside an often paused node, unless this router is busy | 99.84% | 99.61% |
+| No second wait either | 99.87% | 99.67% |
+| An interval of 4 ms. Not kept: a region near its capacity would double its wakeups for one such node | 99.92% | 99.78% |
+
+Complete answers under single faults at 70% of capacity, as means of 18 seeds. Those of feeds follow the semicolon.
+
+| Fault | Before | After |
+|---|---|---|
+| A killed node | 99.92; 99.99% | 99.98; 100% |
+| A paused node | 99.83; 99.96% | 99.90; 99.99% |
+| A node 55 ms behind | 99.78; 99.97% | 99.93; 100% |
+| 1% of the calls stall, on 64 nodes | 99.74; 99.97% | 99.96; 100% |
+| 5% of the nodes are paused | 97.95; 99.54% | 97.96; 99.66% |
+| 5% packet loss | 94.2; 98.8% | 93.9; 98.9% |
+| The router pauses | 96.1; 97.6% | 97.4; 98.6% |
+| Twice the capacity | 90.4; 99.22% | 90.8; 99.46% |
+| Cases of 234 that break a bound of the test | 18 | 9 |
+
+## What failed
+
+| Guess | Result |
+|---|---|
+| Replicas chosen by expected completion time would be the main gain | None here. A node that is paused for 40% of the time still answers sooner on average than another region. It helps a node that is always behind |
+| Hedge after twice the time by which 90% of the replies are in | That is 14 ms, too late for a region 22 ms away. It is kept only for nodes without a long tail, where it saves budget |
+| Send to another region at once when a node has been silent for 12 ms | Such pauses are memoryless, so silence says little, and one remote replica in eight is slow too. Often paused nodes now get 36 ms |
+| A long tail is an absolute share of late calls | A burst of load gave every node one. It is now relative to the median node |
+| Timeouts of lost calls count as delay | With 30% of the calls stalled every node looked full, nothing was hedged, and answers were blank |
+| A limit should remember its use over a tick without reads | It removed the model's last refusals, which follow a gap in the traffic. But feeds at the start of an overload fell from 99.5 to 97.6% complete. Not kept |
+
+The budget was nearly empty even without a fault, because calls that were only queued were hedged. The budget's size was never the limit.
+
+## Clients
+
+With the first [choice of routers](router-choice.md), the paused router still got a third of the reads: its latency is only about 1.4 times the other's.
+Its share of reads near the deadline differs far more. A weight that followed that ratio at once was rejected, because at the peak one router's burst would send all of its load to the other.
+So a penalty rises and falls at a bounded rate, and takes 6 s to reach its end.
