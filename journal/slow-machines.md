@@ -57,7 +57,7 @@ With 3% of the feeds unproven, and after [batches of 16 ms](read-batches.md) had
 | No second wait either | 99.87% | 99.67% |
 | An interval of 4 ms. Not kept: a region near its capacity would double its wakeups for one such node | 99.92% | 99.78% |
 
-Complete answers under single faults at 70% of capacity, as means of 18 seeds. Those of feeds follow the semicolon.
+Complete answers under single faults at 70% of capacity, as means of seeds 1 to 18. Those of feeds follow the semicolon.
 
 | Fault | Before | After |
 |---|---|---|
