@@ -39,14 +39,31 @@ of code or data that a batch touches is cold, because six nodes share a core, so
 - A lookup of lists no longer carries its plan, and a feed that the top tier proves never encodes one.
 
 Every test of the routing model now runs the delegation, and checks each answer against brute force. `TestFramesGiveExactAnswersWhateverEachNodeDoes` runs real read services with failing, long and large replies.
-PLANTED
+Three planted bugs were each caught within a second: a combined reply with the last lag instead of the highest, a refusal taken for an empty reply, and a read that is told that its routes cover all shards.
 
 ## Longer batches
 
 What remains follows nodes x batches, so the interval of 8 ms now doubles in a busy region. [Longer intervals cost answers under faults](read-batches.md#the-interval), and latency, so a quiet region keeps 8 ms.
 The rule looks only at the load. Returning to 8 ms during a fault would take capacity away when it is needed, and an overload looks like a fault.
 
-RESULTS
+## Result
+
+One cluster ran each variant in turn, in another order in each of three runs: 32 cores, 32 nodes a region, 1 million items, 40,000 queries/s, 5 s a variant.
+The host withheld up to several cores in the first half of run 1, so its figures are given last. Searches made 22 calls on average.
+
+| Variant | Router cores | Storage cores | Good/s per core | Query p50, ms |
+|---|---|---|---|---|
+| A call for each query and node, 8 ms | 9.2, 9.3; 10.2 | 8.7, 9.8; 10.2 | 2,228, 2,099; 1,885 | 9.8, 10.0; 13.0 |
+| Frames, 8 ms | 8.3, 8.2; 10.0 | 8.5, 8.3; 10.1 | 2,385, 2,424; 1,912 | 8.8, 8.8; 13.1 |
+| Frames, 16 ms | 7.3, 8.5; 10.1 | 7.5, 8.1; 10.3 | 2,696, 2,417; 1,626 | 13.7, 14.4; 20.0 |
+
+Frames save a router about 25 us a query. A checkpoint in a phase adds up to a storage core, so the nodes' gain from frames is within the noise. Five other quiet phases with 16 ms batches,
+which differed only in settings that gained nothing, had routers at 7.1 to 7.7 cores. So the longer batches save about 20 us more, and 5 ms go into the median.
+
+At 54,000 queries/s, where routers refused, two quiet runs of an earlier build gave 85 and 85% good answers without frames, 88 and 91% with them, and 83 (while the top tier loaded) and 93% with 16 ms.
+With the same share of scatters served, 16 ms took the nodes from 12.2 to 10.4 cores.
+
+**The router's 65 us for calls are thus about 20 to 25 by subtraction.** That was not confirmed by a profile at the peak.
 
 ## Viewers' lists
 
