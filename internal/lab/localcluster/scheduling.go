@@ -55,8 +55,8 @@ func (l *layout) assignOwnCores(isRouter bool, nodeIndex int, cores []int, coreC
 const coresPerRouter = 2
 
 // assignSharedCores keeps storage nodes off the routers' cores, because their background work would make the routers late.
-// The reverse does not hold: a router with cores of its own may take one more from the storage nodes, which would
-// otherwise idle while it refuses queries. journal/core-assignment.md compares the alternatives.
+// A router with cores of its own may take one more from the storage nodes, but only if those can move to other cores.
+// Pinned ones would wait for it, and lose more than it gains. journal/core-assignment.md compares the alternatives.
 // nodeIndex counts the routers, or else the other nodes.
 func (l *layout) assignSharedCores(isRouter bool, nodeIndex int, cores []int) coreAssignment {
 	if len(cores) < scheduling.LargeCoreCount {
@@ -68,12 +68,15 @@ func (l *layout) assignSharedCores(isRouter bool, nodeIndex int, cores []int) co
 		routerCoreCount = len(cores) / 3
 	}
 	routerCores, storageCores := cores[:routerCoreCount], cores[routerCoreCount:]
+	isStoragePinned := l.countInitialNodes()-l.countRouters() >= 2*len(storageCores)
 	switch {
+	case isRouter && hasOwnCores && isStoragePinned:
+		return coreAssignment{scheduling.CoreShare{CoreCount: coresPerRouter, NodeCount: 1}, selectGroup(routerCores, l.countRouters(), nodeIndex)}
 	case isRouter && hasOwnCores:
 		return coreAssignment{scheduling.CoreShare{CoreCount: coresPerRouter + 1, NodeCount: 1}, slices.Concat(selectGroup(routerCores, l.countRouters(), nodeIndex), storageCores)}
 	case isRouter:
 		return coreAssignment{l.getMachineShare(), routerCores}
-	case l.countInitialNodes()-l.countRouters() < 2*len(storageCores):
+	case !isStoragePinned:
 		return coreAssignment{l.getMachineShare(), storageCores}
 	default:
 		return coreAssignment{l.getMachineShare(), selectGroup(storageCores, len(storageCores), nodeIndex)}

@@ -19,7 +19,8 @@ func TestCoreAssignments(t *testing.T) {
 	threeCores := scheduling.CoreShare{CoreCount: 3, NodeCount: 1}
 	denseShare := scheduling.CoreShare{CoreCount: min(3, initialProcessorCount), NodeCount: 1}
 	for name, testCase := range map[string]struct{ actual, expected coreAssignment }{
-		"router":                 {large.assignSharedCores(true, 1, cores), coreAssignment{threeCores, append([]int{2, 3}, listRange(12, 27)...)}},
+		"router":                 {large.assignSharedCores(true, 1, cores), coreAssignment{scheduling.CoreShare{CoreCount: 2, NodeCount: 1}, []int{2, 3}}},
+		"router of a few nodes":  {dense.assignSharedCores(true, 1, cores), coreAssignment{threeCores, append([]int{2, 3}, listRange(12, 27)...)}},
 		"storage node":           {large.assignSharedCores(false, 16, cores), coreAssignment{large.getMachineShare(), []int{13}}},
 		"router on 18 cores":     {large.assignSharedCores(true, 1, cores[:18]), coreAssignment{large.getMachineShare(), listRange(0, 6)}},
 		"router on 4 cores":      {large.assignSharedCores(true, 1, cores[:4]), coreAssignment{large.getMachineShare(), cores[:4]}},
