@@ -18,7 +18,7 @@ A candidate holds all words of its row, and not only the expression's inputs. So
 
 ## The expression
 
-expr-lang/expr parses, and a program of our own evaluates one operator at a time over all candidates. The library's virtual machine boxes every value and has loops, ranges and reflection, none of which can run this way.
+A library parses, and a program of our own evaluates one operator at a time over all candidates. The first library was expr-lang/expr. Its virtual machine boxes every value and has loops, ranges and reflection, none of which can run this way.
 Three of its rules would have given wrong pages without an error:
 
 | Input | The library's reading | Now |
@@ -29,8 +29,15 @@ Three of its rules would have given wrong pages without an error:
 
 `%` is left out, because `math.Mod` loops over the difference of the exponents, so its time has no useful bound.
 
-The library has one cost. Its parser imports its built-in functions, which call methods by name, so the linker keeps every exported method: the unstripped binary grew from 56 to 74 MB.
-Using only its lexer with a parser of our own would undo that. go/parser has no `? :`, and HCL reads `a-b` as one name.
+That library also had a cost. Its parser imports its built-in functions, which call methods by name, so the linker keeps every exported method of the program.
+
+| Parser | Binary, MB | Stripped, MB | Outcome |
+|---|---|---|---|
+| expr-lang/expr | 75.6 | 53.5 | No build tag leaves its functions out. It also [misread three forms](bugs/expression-precedence.md) |
+| The JavaScript parser of tdewolff/parse | 58.1 | 41.2 | Kept. It has `? :`, `**` and the precedence of C, and no dependency |
+| go/parser, HCL | | | The first has no `? :`, and the second reads `a-b` as one name |
+
+JavaScript reserves words such as `new` and `class`, refuses `-a ** b`, and the library's tree has no positions. So it parses a text in which each operand is a numbered placeholder.
 
 `BenchmarkRerank`: evaluating, selecting and rendering 50 of 200 takes 21 µs. The largest request, with 2,000 candidates, 165 powers and 1,000 hits, takes 24.5 ms against an estimate of 23.9.
 

@@ -1,22 +1,18 @@
 // Package expression compiles the arithmetic expression of a rerank, and evaluates it over columns of float64.
 //
-// The library expr only parses. Its virtual machine is not used: a Program has no loop, call or allocation, so its time
-// is proportional to its length, and a construct that this package does not translate cannot run.
+// A library only parses. A Program has no loop, call or allocation, so its time is proportional to its length,
+// and a construct that this package does not translate cannot run.
 package expression
 
 import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
+	"strconv"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/expr-lang/expr/ast"
-	"github.com/expr-lang/expr/conf"
-	"github.com/expr-lang/expr/file"
-	"github.com/expr-lang/expr/parser"
-	"github.com/expr-lang/expr/parser/lexer"
+	"github.com/tdewolff/parse/v2/js"
 
 	"github.com/feeddb/feeddb/api"
 )
@@ -50,7 +46,7 @@ var (
 		"log2": operationLog2, "exp": operationExp, "sqrt": operationSqrt, "abs": operationAbs, "age_seconds": operationAge,
 	}
 	variadicFunctions = map[string]operation{"min": operationMin, "max": operationMax}
-	punctuation       = []string{"!", "?", ":", ",", "(", ")"}
+	orderOperators    = []js.TokenType{js.LtToken, js.LtEqToken, js.GtToken, js.GtEqToken}
 )
 
 // programCache is a direct-mapped cache. An application has few expressions, and parsing one costs as much as evaluating it.
@@ -62,7 +58,7 @@ func Compile(source []byte) (*Program, error) {
 	if cached := entry.Load(); cached != nil && cached.source == string(source) {
 		return cached, nil
 	}
-	c := compiler{Program: &Program{source: string(source)}, characters: []rune(string(source))}
+	c := compiler{Program: &Program{source: string(source)}}
 	if err := c.compileSource(); err != nil {
 		return nil, err
 	}
@@ -72,76 +68,20 @@ func Compile(source []byte) (*Program, error) {
 
 type compiler struct {
 	*Program
-	characters []rune // Of source. The library's locations index them.
-	height     int    // Of the stack after the instructions so far.
-	nodeCount  int
+	tokens    []token
+	height    int // Of the stack after the instructions so far.
+	nodeCount int
 }
 
-func (c *compiler) compileSource() error {
-	if strings.TrimSpace(c.source) == "" {
-		return errors.New("the expression is empty")
+func (c *compiler) compileSource() (err error) {
+	if c.tokens, err = readTokens(c.source); err != nil {
+		return err
 	}
-	checked, err := c.checkTokens()
+	root, err := parseTokens(c.tokens)
 	if err != nil {
-		return describeSyntaxError(err)
+		return err
 	}
-	tree, err := parser.ParseWithConfig(checked, &conf.Config{})
-	if err != nil {
-		return describeSyntaxError(err)
-	}
-	return c.compileNode(tree.Node, 1)
-}
-
-// describeSyntaxError replaces the library's message of several lines.
-func describeSyntaxError(err error) error {
-	if located, isLocated := errors.AsType[*file.Error](err); isLocated {
-		return newErrorAt(located.From, "%s", located.Message)
-	}
-	return err
-}
-
-func newErrorAt(offset int, format string, arguments ...any) error {
-	return fmt.Errorf("at character %d: %s", offset+1, fmt.Sprintf(format, arguments...))
-}
-
-// checkTokens refuses the syntax that the tree does not show, such as comments, and returns the text to parse.
-// The library reads !a * b as !(a * b). That text has "+" for each "!", which binds as "!" does in C, Go and JavaScript.
-func (c *compiler) checkTokens() (string, error) {
-	tokens, err := lexer.Lex(file.NewSource(c.source))
-	if err != nil {
-		return "", err
-	}
-	checked, end := slices.Clone(c.characters), 0
-	for _, token := range tokens {
-		if token.Kind == lexer.EOF {
-			token.From, token.To = len(checked), len(checked)
-		}
-		if offset := slices.Index(c.characters[end:token.From], '/'); offset >= 0 {
-			return "", newErrorAt(end+offset, `"//" and "/*" are not supported`)
-		}
-		if !isSupportedToken(token) {
-			return "", newErrorAt(token.From, "%.40q is not supported; the operators are + - * / ** < <= > >= == != && || ! and ? :", string(c.characters[token.From:token.To]))
-		}
-		if token.Is(lexer.Operator, "!") {
-			checked[token.From] = '+'
-		}
-		end = token.To
-	}
-	return string(checked), nil
-}
-
-func isSupportedToken(token lexer.Token) bool {
-	switch token.Kind {
-	case lexer.Identifier, lexer.String, lexer.EOF:
-		return true
-	case lexer.Number:
-		return !strings.ContainsAny(token.Value, "_xXoObB")
-	case lexer.Operator, lexer.Bracket:
-		_, isBinary := binaryOperations[token.Value]
-		return isBinary || slices.Contains(punctuation, token.Value)
-	default:
-		return false
-	}
+	return c.compileNode(root, 1)
 }
 
 func (c *compiler) emit(emitted instruction) {
@@ -157,7 +97,7 @@ func (c *compiler) emitVariable(variable Variable) {
 	c.emit(instruction{operation: operationVariable, variable: slices.Index(c.Variables, variable)})
 }
 
-func (c *compiler) compileOperation(compiled operation, depth int, operands ...ast.Node) error {
+func (c *compiler) compileOperation(compiled operation, depth int, operands ...js.IExpr) error {
 	for _, operand := range operands {
 		if err := c.compileNode(operand, depth+1); err != nil {
 			return err
@@ -167,7 +107,10 @@ func (c *compiler) compileOperation(compiled operation, depth int, operands ...a
 	return nil
 }
 
-func (c *compiler) compileNode(node ast.Node, depth int) error {
+func (c *compiler) compileNode(node js.IExpr, depth int) error {
+	if group, isGroup := node.(*js.GroupExpr); isGroup {
+		return c.compileNode(group.X, depth)
+	}
 	c.nodeCount++
 	switch {
 	case c.nodeCount > api.MaxExpressionNodes:
@@ -176,60 +119,76 @@ func (c *compiler) compileNode(node ast.Node, depth int) error {
 		return fmt.Errorf("%w: its operators are nested over %d deep", ErrTooComplex, api.MaxExpressionDepth)
 	}
 	switch node := node.(type) {
-	case *ast.IntegerNode:
-		c.emit(instruction{operation: operationConstant, constant: float64(node.Value)})
-	case *ast.FloatNode:
-		c.emit(instruction{operation: operationConstant, constant: node.Value})
-	case *ast.BoolNode:
-		c.emit(instruction{operation: operationConstant, constant: toNumber(node.Value)})
-	case *ast.IdentifierNode:
-		c.emitVariable(Variable{Name: node.Value})
-	case *ast.UnaryNode:
-		return c.compileUnary(node, depth)
-	case *ast.BinaryNode:
-		return c.compileOperation(binaryOperations[node.Operator], depth, node.Left, node.Right)
-	case *ast.ConditionalNode:
-		if node.Exp1 == node.Cond {
-			return errors.New(`"?:" is not supported; write condition ? a : b`)
-		}
-		return c.compileOperation(operationSelect, depth, node.Cond, node.Exp1, node.Exp2)
-	case *ast.BuiltinNode:
-		return c.compileCall(node, node.Name, node.Arguments, depth)
-	case *ast.CallNode:
-		return c.compileCall(node, node.Callee.String(), node.Arguments, depth)
+	case *js.Var:
+		return c.compileOperand(findToken(c.tokens, node))
+	case *js.BinaryExpr:
+		return c.compileBinary(node, depth)
+	case *js.CondExpr:
+		return c.compileOperation(operationSelect, depth, node.Cond, node.X, node.Y)
+	case *js.CallExpr:
+		return c.compileCall(node, depth)
+	case *js.CommaExpr:
+		return errors.New(`"," only separates the arguments of a function; write a fraction as 1.5`)
 	default:
-		return newErrorAt(node.Location().From, "%.40s is not a number", node)
+		return errors.New("an operator lacks an operand")
+	}
+}
+
+func (c *compiler) compileOperand(operand token) error {
+	switch {
+	case operand.kind == tokenNumber:
+		number, err := strconv.ParseFloat(operand.text, 64)
+		if err != nil {
+			return newErrorAt(operand.offset, "%.40s is not a number in the range of a float64", operand.text)
+		}
+		c.emit(instruction{operation: operationConstant, constant: number})
+	case operand.kind != tokenName:
+		return newErrorAt(operand.offset, "%.40s is not a number", operand.text)
+	case operand.text == "true" || operand.text == "false":
+		c.emit(instruction{operation: operationConstant, constant: toNumber(operand.text == "true")})
+	default:
+		c.emitVariable(Variable{Name: operand.text})
 	}
 	return nil
 }
 
-func (c *compiler) compileUnary(node *ast.UnaryNode, depth int) error {
-	switch c.characters[node.Location().From] {
-	case '!':
-		return c.compileOperation(operationNot, depth, node.Node)
-	case '-':
-		return c.compileOperation(operationNegate, depth, node.Node)
-	default:
-		return c.compileNode(node.Node, depth+1)
+func (c *compiler) compileBinary(node *js.BinaryExpr, depth int) error {
+	switch findToken(c.tokens, node.X).text { // That of a string has its quotes.
+	case "!":
+		return c.compileOperation(operationNot, depth, node.Y)
+	case "-":
+		return c.compileOperation(operationNegate, depth, node.Y)
+	case "+":
+		return c.compileNode(node.Y, depth+1)
 	}
+	if left, isBinary := node.X.(*js.BinaryExpr); isBinary && comparesOrder(left) && comparesOrder(node) { // a < b < c
+		return c.compileOperation(operationAnd, depth, left, &js.BinaryExpr{Op: node.Op, X: left.Y, Y: node.Y})
+	}
+	return c.compileOperation(binaryOperations[node.Op.String()], depth, node.X, node.Y)
 }
 
-func (c *compiler) compileCall(call ast.Node, name string, arguments []ast.Node, depth int) error {
-	offset := call.Location().From
+func comparesOrder(node *js.BinaryExpr) bool { return slices.Contains(orderOperators, node.Op) }
+
+func (c *compiler) compileCall(call *js.CallExpr, depth int) error {
+	callee := findToken(c.tokens, call.X)
+	if callee.kind != tokenName {
+		return errors.New(`an operator is missing before "("; write a product as a * (b)`)
+	}
+	name, offset, arguments := callee.text, callee.offset, call.Args.List
 	if unary, isUnary := unaryFunctions[name]; isUnary {
 		if len(arguments) != 1 {
 			return newErrorAt(offset, "%s takes 1 argument, not %d", name, len(arguments))
 		}
 		c.UsesTime = c.UsesTime || unary == operationAge
-		return c.compileOperation(unary, depth, arguments[0])
+		return c.compileOperation(unary, depth, arguments[0].Value)
 	}
 	if variadic, isVariadic := variadicFunctions[name]; isVariadic {
 		if len(arguments) < 2 {
 			return newErrorAt(offset, "%s takes at least 2 arguments, not %d", name, len(arguments))
 		}
-		err := c.compileNode(arguments[0], depth+1)
+		err := c.compileNode(arguments[0].Value, depth+1)
 		for index := 1; index < len(arguments) && err == nil; index++ {
-			err = c.compileOperation(variadic, depth, arguments[index])
+			err = c.compileOperation(variadic, depth, arguments[index].Value)
 		}
 		return err
 	}
@@ -237,8 +196,8 @@ func (c *compiler) compileCall(call ast.Node, name string, arguments []ast.Node,
 		return newErrorAt(offset, "the function %.40q is unknown; expected log2, exp, sqrt, abs, min, max, age_seconds or field", name)
 	}
 	if len(arguments) == 1 {
-		if literal, isString := arguments[0].(*ast.StringNode); isString {
-			c.emitVariable(Variable{Name: literal.Value, IsField: true})
+		if literal := findToken(c.tokens, arguments[0].Value); literal.kind == tokenString {
+			c.emitVariable(Variable{Name: literal.text[1 : len(literal.text)-1], IsField: true})
 			return nil
 		}
 	}

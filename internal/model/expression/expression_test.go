@@ -46,6 +46,11 @@ func TestExpressionsHaveTheirDocumentedValues(t *testing.T) {
 		"(x == 1) + 2 * (x != 0)":          {0, 3, 2},
 		"0 < x < 2":                        {0, 1, 0},
 		"x == 0 || x == 1 && false":        {1, 0, 0},
+		"x > 0 == x > 1":                   {1, 0, 1},
+		"x>1?.5:1":                         {1, 1, 0.5},
+		"x * 100000000000000000000":        {0, 1e20, 2e20},
+		"2 ** -x * 4 + 8 / -2 / 2 + x--1":  {3, 2, 2},
+		"in + new + nil + x":               {8, 9, 10},
 		"x && -3":                          {0, 1, 1},
 		"x ? 1 / x : true ? 7 : 0 / 0":     {7, 1, 0.5},
 		"log2(4 * 2 ** x) + exp(0)":        {3, 4, 5},
@@ -66,6 +71,12 @@ func TestExpressionsHaveTheirDocumentedValues(t *testing.T) {
 
 var refusedSources = map[string]string{
 	" ":                 "empty",
+	"2(x)":              "operator is missing",
+	"1,5":               "separates the arguments",
+	"x : 1":             `without a "?"`,
+	"x + / x /":         "lacks an operand",
+	"x ! 2":             `character 3: unexpected "!"`,
+	"x + ()":            "unexpected",
 	"x +":               "character 3",
 	"x y":               "character 3",
 	"(x":                "unexpected",
@@ -74,15 +85,15 @@ var refusedSources = map[string]string{
 	"x % 2":             `"%" is not supported`,
 	"x ^ 2":             `"^" is not supported`,
 	"x and 1":           `"and"`,
-	"x in [1]":          `"in"`,
-	"1..9":              `".."`,
+	"x in [1]":          `"["`,
+	"x in y":            `"in"`,
+	"1..9":              `".9"`,
 	"x.y":               `"."`,
 	"x | abs()":         `"|"`,
-	"x ?: 1":            `"?:"`,
-	"let y = 1; y":      `"let"`,
+	"x ?: 1":            `unexpected ":"`,
+	"let y = 1; y":      `"="`,
 	"0x10":              `"0x10"`,
 	"1e999":             "range",
-	"nil":               "not a number",
 	"'a' == 'a'":        "not a number",
 	"len('a')":          `"len" is unknown`,
 	"map(x, x)":         `"map" is unknown`,
@@ -91,7 +102,7 @@ var refusedSources = map[string]string{
 	"max(x)":            "at least 2",
 	"field(x)":          "in quotes",
 	"field('a', 'b')":   "in quotes",
-	"field('unfinished": "not terminated",
+	"field('unfinished": "unterminated",
 }
 
 func TestOtherSyntaxIsRefusedWithItsCause(t *testing.T) {
@@ -104,13 +115,14 @@ func TestOtherSyntaxIsRefusedWithItsCause(t *testing.T) {
 
 func TestSizeAndDepthAreLimited(t *testing.T) {
 	for source, isAllowed := range map[string]bool{
-		strings.Repeat("x+", api.MaxExpressionDepth-1) + "x":              true,
-		strings.Repeat("x+", api.MaxExpressionDepth) + "x":                false,
-		"max(" + strings.Repeat("x,", api.MaxExpressionNodes-2) + "x)":    true,
-		"max(" + strings.Repeat("x,", api.MaxExpressionNodes-1) + "x)":    false,
-		strings.Repeat("-", 4000) + "x":                                   false,
-		strings.Repeat("(0<", 40) + "x" + strings.Repeat("<2)", 40):       false, // Each level uses the inner one twice.
-		strings.Repeat("(", 2000) + "x" + strings.Repeat(")", 2000) + " ": true,
+		strings.Repeat("x+", api.MaxExpressionDepth-1) + "x":           true,
+		strings.Repeat("x+", api.MaxExpressionDepth) + "x":             false,
+		"max(" + strings.Repeat("x,", api.MaxExpressionNodes-2) + "x)": true,
+		"max(" + strings.Repeat("x,", api.MaxExpressionNodes-1) + "x)": false,
+		strings.Repeat("-", 4000) + "x":                                false,
+		strings.Repeat("(0<", 40) + "x" + strings.Repeat("<2)", 40):    false, // Each level uses the inner one twice.
+		strings.Repeat("(", 900) + "x" + strings.Repeat(")", 900):      true,
+		strings.Repeat("(", 2000) + "x" + strings.Repeat(")", 2000):    false,
 	} {
 		if _, err := Compile([]byte(source)); (isAllowed && err != nil) || (!isAllowed && !errors.Is(err, ErrTooComplex)) {
 			t.Errorf("%.40s of %d bytes: error %v, expected allowed = %t", source, len(source), err, isAllowed)
