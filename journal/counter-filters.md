@@ -38,3 +38,10 @@ of slots have ever had a 0, so it scanned a whole bitmap, in 2.9 ms.
 - `views < 10` matches 80% of the items, but none of the best. Its cost follows the ranks above the first match, at 15 ns for each probe, and its p99 is 6.8 ms.
   Remembering that rank for each segment was considered. An item that is edited during a search could then be missed, and one liked item with few views ends the prefix.
 - A scan takes about 130 ns for each match, if their scores tie. After 45,000 uploads without views, `views < 2` took 7.4 ms.
+
+## Probing faster
+
+`views < 10` spends 84% of its time probing. Computing a batch's addresses first, and then only loading them, replaced a prefetch for each slot. With 30 million items, three runs of each build side by side
+on a busy machine gave a median of 1,084 µs instead of 1,338, and a worst of 1,257 instead of 1,400. The p99 fell from 3.0 to 2.5 ms. With 62.5 million items it was 6.3 ms before, so it is probably still just above 5 ms.
+
+A bitmap in the order of ranks, valid until a counter next falls across the threshold, would remove those probes. It was not built.

@@ -93,3 +93,25 @@ It was stopped after 9 minutes, before the For You pages and the final compariso
 
 Each node still used a core after the load without any query, probably for compactions, so the run gives no CPU time for a search. The last two scenarios kept about two cores of each node busy, which is all that long searches get.
 With 16 million items on five shared cores, 700 answers of these scenarios and of both For You pages equalled brute force.
+
+## Why a search costs more on the node than in the index
+
+A later run gave 291 µs of storage CPU for a search that takes 28 in the index. These figures are from real processes with 20 million imported items and 3 cores, on a busy machine, one run each.
+The index alone takes 20 to 40 µs at that size.
+
+| Part, in µs of the node's profile | 500 searches a second | 2,600, the node's share of the peak |
+|---|---|---|
+| The search | 86 | 44 |
+| System calls, mostly the write of the reply, which over loopback also delivers it | 43 | 25 |
+| The scheduler, the transport and the node's idle work | 48 | 14 |
+| In all | 177 | 83 |
+
+| Cause | Evidence |
+|---|---|
+| The low rate | The table. Each search wakes a thread whose caches and TLB others have used for 2 ms, and shares no system call |
+| Compactions after the load | 5 s after an import, a node without queries used 1.9 cores: 69% to merge segments and 22% in Pebble. A minute and a half later it used 0.02. At 500 a second, a tenth of a core is 200 µs a search |
+| Small pages, which segments get if they are built while searches arrive | In the index with 30 million items, three runs each: 30 µs, worst 31, instead of 20, worst 22 |
+| Overlapping segments after an import | About twice the time, as above |
+
+So the gap is explained and not closed. The target of 60 µs leaves about 20 for the search, and with 62.5 million items it takes 30 to 60.
+Huge pages under load would gain a third, but populating one [can stall a node for 30 ms](page-faults.md). Trying them until one is slow, and advancing the cursors of all segments together, are the next things to build.
