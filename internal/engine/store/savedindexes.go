@@ -22,7 +22,8 @@ const (
 
 	// defaultMinSavedEntities take about 10 s of processor time to index. A smaller store saves no index.
 	defaultMinSavedEntities = 2_000_000
-	// A new image is due once the cost of the deltas is one part in imageCostDivisor of the number of entities.
+	// A new image is due once the cost of the deltas is one part in imageCostDivisor of the number of entities,
+	// and at least half of defaultMinSavedEntities, which a start replays in about 2 s of processor time.
 	imageCostDivisor = 16
 	// The pause after a save is savePauseFactor times its duration, and at least minSavePause. That also follows a discard.
 	savePauseFactor = 4
@@ -137,7 +138,7 @@ func (x *savedIndexes) maintain() error {
 	isDue, err := true, error(nil)
 	if current := x.series.Load(); current != nil {
 		_, cost := current.sumUsage()
-		isDue = cost > entityCount/imageCostDivisor || !current.hasImageOf(x.store.Catalog())
+		isDue = cost > max(entityCount/imageCostDivisor, minCount/2) || !current.hasImageOf(x.store.Catalog())
 		if isUseless := cost > entityCount || entityCount < minCount/2; isUseless || x.crowdsOutData() {
 			err = x.discard()
 		}
