@@ -32,6 +32,15 @@ was ready 3.8 s after the restart, of which the store took 2.6 s, with all nodes
 | Memory of a save | 4 bytes for each entry of the largest segment |
 | Checking the stored entities after a start | One throttled scan, which was not timed |
 
+The cost under load is from `feeddb bench --dense --items 2050000 --viewers 1000 --rate 600 --duration 45s`, with three storage nodes and their routers on four shared cores.
+The first two rows alternated, and give the median and the worst run. Every answer was right, and no run of ten minutes was made.
+
+| Variant | Runs; those that failed a latency gate | Cores of the three nodes | Query p99, ms | Immediate write p99, ms | Resident GiB |
+|---|---|---|---|---|---|
+| Nothing is saved | 3; 1 | 0.39, 0.39 | 6.0, 23.3 | 27, 71 | 2.94 |
+| An image for each sixteenth of the entities, which was every 40 s | 3; 1 | 0.61, 0.66 | 6.8, 10.7 | 26, 32 | 2.93 |
+| **And for at least a million**, so only deltas in this time | 1; 0 | 0.40 | 3.7 | 22 | 2.91 |
+
 The limit is the disk's 8 s for 12 GB, or about 2 s of copying and page faults from the page cache. The rest of the image's time is decoding rows and filling the id table.
 
 ## Designs
@@ -83,7 +92,7 @@ An empty replica took 330 s, and the target is 120. `-test.bench InstallSnapshot
 | **Also staged during the previous installation** | 31.6 s; 8.2 µs | **151.5 s**; 5.9 µs; 263 bytes an item |
 
 That run used 2.4 of its 3 cores. A build has a small first part and then one for each processor, so the last part ran alone. The first part now runs beside the others.
-In three alternating rebuilds of 10 million items on busy cores, indexing took 10.2 s (worst 10.7) instead of 10.4 (11.4). That is within the noise, but relative to each run's unchanged
+In three alternating rebuilds of 10 million items on a machine that was short of memory, indexing took 10.2 s (worst 10.7) instead of 10.4 (11.4). That is within the noise, but relative to each run's unchanged
 reading phase it fell from 1.02 to 1.21 times that to 0.91 to 0.98. The full size was not run again.
 
 **The target is missed.** 5.9 µs on 3 cores is 123 s without any idle time or download. About 2.7 µs are the build, as in a rebuild, and the rest is decoding each entity twice and writing and reading its table.
