@@ -130,7 +130,8 @@ func (a *Admission) endRead(weight int64, isAnswered bool) {
 // their wait for processors: nodeWait, plus that for the router if it is saturated.
 func (a *Admission) endTick(nodeWait time.Duration, nodeCount int) (readCount float64, wait time.Duration) {
 	routerWait, minScatterLimit := time.Duration(a.routerWait.Swap(0)/max(a.arrivalCount.Swap(0), 1)), int64(queryWeight)
-	if !a.updateSaturation(routerWait) {
+	// A batch of replies makes reads wait for each other. That is no overload if the router has run out of work since the last one.
+	if isSaturated := a.updateSaturation(routerWait); !isSaturated || a.hasShortBacklog() {
 		routerWait, minScatterLimit = 0, minAdmissionLimit
 	}
 	answeredWeight := float64(a.answeredWeight.Swap(0))

@@ -84,3 +84,22 @@ func TestSaturatedRouterStaysBusyBetweenBatches(t *testing.T) {
 		}
 	}
 }
+
+func TestScatteredReadsReturnOnceTheRouterHasIdleTime(t *testing.T) {
+	busyTime := time.Second
+	admission := Admission{GetBusyTime: func() time.Duration { return busyTime }}
+	runTicks := func(tickCount int, routerWait time.Duration) (limit int64) {
+		for range tickCount {
+			admission.Admit(routerWait)
+			admission.endTick(scatterTarget/2, 32)
+		}
+		return admission.scattered.limit.Load()
+	}
+	if limit := runTicks(saturationMemoryTicks, readTarget); limit != queryWeight {
+		t.Fatalf("the limit of a saturated router is %d, expected %d", limit, queryWeight)
+	}
+	busyTime = maxShortBacklog / 2
+	if limit := runTicks(saturationMemoryTicks/4, saturatedWait); limit < 2*minAdmissionLimit {
+		t.Errorf("the limit is %d after the router has had idle time, expected at least %d", limit, 2*minAdmissionLimit)
+	}
+}
