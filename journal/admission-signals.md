@@ -20,6 +20,26 @@ The whole delay of calls still says when one is overdue, so there are two estima
 | At most three times the median | One of three nodes could keep a queue longer than the deadline, unnoticed, and a third of the answers were incomplete. Before, that happened in 2 of 18 seeds | At least half of the 75th percentile |
 | No admission, at 39,000 queries/s | 0.3% good, against 89% | |
 
+## A saturated router
+
+At the peak each router used 2.0 cores and refused the rest. That looked like a limit of the event loop, but under six layouts with 2 to 4.5 cores a router the figure hardly moved, and routers on cores of their own left 11 to 13% of them idle.
+A log of every tick showed why. The router's own wait moved the limit on reads. A cut does not shorten the wait of the requests that are already in the sockets, so the limit fell
+from 129 to 12 within six ticks, and the router then idled for four.
+
+The router's wait no longer moves that limit. A saturated router refuses a read if its wait so far, plus the reads in progress divided by the router's throughput, exceeds 30 ms. That has no state that could overshoot.
+In the model of `TestSaturatedRouterStaysBusyBetweenBatches`, as a share of the good answers that the processor allows:
+
+| Load | A limit | A prediction |
+|---|---|---|
+| 0.9 | 99.8% | 99.8% |
+| 1.05 | 94.1% | 98.0% |
+| 1.25 | 96.2% | 99.2% |
+| 2 | 96.5% | 99.8% |
+
+One pair of real routers side by side gave 5% more answers, under a generator that lacked cores itself.
+
+SCATTER
+
 ## Hedges
 
 Longer waits for a batch exposed three gaps. A depleted budget delayed the hedge of a call to a stopped node until no other region fitted the deadline.

@@ -33,13 +33,40 @@ More routers gain nothing, because each has a fixed cost for every node.
 
 The old layout had no quiet run in this series. Quiet runs a few commits earlier gave it 48 to 50%.
 
-The launcher now uses the second row. With storage on 12 cores, the p99 of `eventual` writes was 1.2 s against 0.2 s. Storage nodes on the routers' cores delay the routers.
+The launcher then used the second row. With storage on 12 cores, the p99 of `eventual` writes was 1.2 s against 0.2 s. Storage nodes on the routers' cores delay the routers.
 
 The choice has a price below saturation. With `immediate-writes` at 12,000 queries/s, the old layout used 5.1 + 10.7 cores with a write p99 of 66 ms, and the new one, a few commits later, 5.9 + 11.3 with 62 ms.
 Another pair of runs suggests that it also adds 5 ms to the median write. Neither was isolated in alternating runs.
 
+## After the routers' workers became alike
+
+Single runs of 7 or 8 s at 60,000 queries/s, with 1 million items. The second series has the [new admission](admission-signals.md#a-saturated-router), frames and batches of 16 ms.
+An asterisk marks a run from which the host took over a core.
+
+| Routers' cores; GOMAXPROCS | Storage cores | Good, first series | Second | Router + storage cores | Storage run queue | `immediate` p99 |
+|---|---|---|---|---|---|---|
+| Two own and the storage cores; 3 | 15 | 61%* | 79% | 12.2 + 10.5 | 42 | 119 ms |
+| **Two own; 2** | 15 | 77% | **88%** | 10.2 + 9.8 | 15 | 71 ms |
+| 14 for all routers; 3 | 13 | 82% | 38% | 11.8 + 10.6 | 32 | 1.7 s |
+| Five for two routers; 3 | 12 | 72%* | | | | |
+| Two own and one fixed storage core; 3 | 15, with half as many nodes on those | 72% | | | | |
+| All 27; 3 | 27 | 65% | | | | |
+
+With `immediate-writes` at 12,000 queries/s, the first three rows gave 774, 804 and 788 good answers/s per core, and a write p99 of 61, 63 and 69 ms. So the third thread costs those routers half a core, and does not delay the writes.
+
+With 3 nodes a region, which are not pinned, the order is the reverse:
+
+| Routers' cores; GOMAXPROCS | Good | p99 | Router + storage cores | Gates |
+|---|---|---|---|---|
+| **Two own and the storage cores; 3** | 100% | 6.9 ms | 10.5 + 7.5 | All pass |
+| Two own; 2 | 98.2% | 31 ms | 10.1 + 7.5 | Two fail |
+| 15 for all routers; 3 | 100% | 7.8 ms | 11.2 + 7.5 | All pass |
+
+So a router may take a third core only from storage nodes that are not pinned.
+
 ## What stands in the way
 
-Six cores are still idle while routers refuse. In every layout, threads wait in run queues beside idle cores: in the best run, 4.8 cores' worth for the routers and 33 for the storage nodes.
-Storage nodes wake together, six or seven to a core. Letting them float raised their wait further. Even a router on two cores of its own waited 0.5 s a second while using 1.3.
-My unverified guess is that the kernel does not wake a thread on a halted virtual CPU. Keeping those CPUs spinning would test that, but no deployment would do it, so the benchmark must not.
+With 32 nodes, the whole peak needs about 11.6 cores of routers, 11 of storage and 4.7 of the generator, which is 85% of the machine. Routers need some 14 to absorb their bursts,
+and storage nodes, which wake together, time out on 13. So over 6 cores stay idle, most of them the storage nodes', while routers refuse. Every layout that lent those to the routers lost more than it gained, or was unstable.
+
+An earlier guess was that the kernel does not wake a thread on a halted virtual CPU. A C program with three threads and the same pattern of wakeups waited for none of six idle cores.

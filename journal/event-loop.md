@@ -62,12 +62,26 @@ of replies, in a turn. Once a pass over the queue took longer, replies fell behi
 first. On one quiet host, 45 s before that change had 442 late answers and 125 blank feeds; 40 s after it had none. That run also had the
 shorter period and time slice, and pushes every 2.5 ms instead of 4, which together took write p99 from 32.2 to 28.1 ms.
 
+## Workers that are alike
+
+Only the first worker polled and woke the others, at the start of its round and by the work of the previous one. The others gave their core to any other process after each round, and each flushed by itself.
+Now any worker polls, a round and its flushes are shared, and a worker is added whenever the queues hold over 0.75 ms of work for each.
+
+I expected that to lift the routers' limit of 2.0 cores. It did not: [admission](admission-signals.md#a-saturated-router) was the cause. Together with [suspended queries](read-path-cpu.md#second-attempt), three alternating runs at the peak gave
+76% good answers (73% in the worst run) instead of 63% (62%), and 2,079 a core (2,000) instead of 1,741 (1,708). Two of the three newer runs were profiled. The workers were not measured alone.
+
+Independent loops, each with its own connections, were not built. The nodes' connections would still be shared, so most requests would cross threads twice. And a thread that waits for a core would delay all of its clients, where now it delays one task.
+
+SCALING
+
+PRIORITY
+
 ## Smaller changes
 
 | Change | Result | Kept |
 |---|---|---|
 | A scanner for usual JSON, with `jsontext` for the rest | Parsing a feed 3.0 to 2.2 us, 100 increments 53 to 39 us (medians of three, warm) | Until 93a9ce1. It saved 1.5 us of the 800 us of server CPU for a query and its five ops, for 160 lines and a second definition of valid JSON |
-| Go heap on huge pages | Routers 7% less CPU, paired; 9 MB more memory a node | Until 8ba1bb8: [their faults made answers late](late-answers.md#causes) |
+| Go heap on huge pages | Routers 7% less CPU, paired; 9 MB more memory a node | Until 8ba1bb8: [their faults made answers late](late-answers.md#causes). Now [collapsed in the background](read-path-cpu.md#second-attempt) |
 | Routers on their own third of the cores | On a host that withheld 3 to 4 cores, at 45,000 queries/s: 100% good instead of 96% | Yes |
 | GOMAXPROCS 2 for routers instead of 3; 4 for storage nodes instead of 6 | About 6% and 3% less CPU, paired | Yes |
 | GOMAXPROCS 3 for storage nodes | About 10% less CPU, paired, but 88% good instead of 93 to 96% in overload | No |

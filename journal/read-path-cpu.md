@@ -74,10 +74,38 @@ eb42475 on one 32-core machine, with TLS and 1 million items. One run each, of 1
 What stands in the way:
 
 - A router takes 200 us for an offered query with 3 nodes, and 260 with 32. The peak then needs over 15 router cores.
-- At 60,000 queries/s each router used 2.0 cores, although it had three processors and 5.5 cores of the machine were idle. The cause was not found.
+- At 60,000 queries/s each router used 2.0 cores, although it had three processors and 5.5 cores of the machine were idle. The cause was [admission](admission-signals.md#a-saturated-router).
   Waking the third worker only for a backlog of 48 tasks changed nothing: 97.1% good at 42,000 queries/s, and 78.1% at 60,000. That was not committed.
 - Routers still fall behind at times. At 42,000 queries/s, one feed in a hundred waits 21 ms in the socket, and one 30 ms after its last reply. A viewer's lookup takes 7 ms on its node at p99.
 - Immediate writes wait in the same queues as reads.
+
+## Second attempt
+
+The aim was 110 us with 3 nodes a region. **It is missed:** one run at the peak gave 176 us, where the table above has 200. That run passed every gate, with a p99 of 6.9 ms and 3,319 good answers/s per core.
+
+**The guess that the path is bound by the cache was mostly wrong.** A running router timed each step by its position in a run of equal steps, with rounds of 6 ms:
+
+| Median, us | First | Second | Fourth | Eighth |
+|---|---|---|---|---|
+| Parsing a query | 13.2 | 9.8 | 10.0 | 10.3 |
+| A feed's search and merge | 72 | 62 | 58 | 61 |
+| Writing the response | 29 | 25 | 24 | 26 |
+
+So running the queries of a batch, or of one head, together has little left to gain. The same parser in a warm loop took 3.7 us in one second and 7.1 in the next, presumably by what ran on the core's other hardware thread.
+It executes 32,000 instructions for a query of 430 bytes. A busy machine thus halves the speed of warm code, and cold caches add another half.
+
+*Paired* here means two routers of one region, one core each, that exchange their cores twice a second. A sample is 3 s of CPU time at 2,800 or 3,800 queries/s each, on a busy machine, and samples scatter by 5%.
+
+| Change | CPU, relative | Kept |
+|---|---|---|
+| A query that is whole in its first read bypasses fasthttp's connection loop, and has no stack or buffers while it waits. Setting a write deadline no longer wakes a task | SUSP | Yes |
+| A background pass collapses resident ranges of the heap and the text to huge pages | Paired: median 0.955, worst 1.05 of 9 samples. 35 MiB more are resident | Yes. Done by hand, the text gave about 0.97 and the heap a further 0.94. Why the earlier trial showed 1% is unknown |
+| Prefetching a resumed query's state, and a warm buffer for its hits (6d7121c9, removed by 1857693b) | Paired: median 0.99 of 12 samples | No |
+| A JSON value that carries its kind, and keys that are matched without calls | 31,946 instructions for a feed against 31,827; 7% fewer for increments | No, and not committed |
+| Rounds of 3 or 6 ms | Paired: 1.05 and 1.00 | No |
+
+What remains, in us of 200, from one profile with 3 nodes: the tier's search 50, the client's socket and TLS 36, the nodes' sockets and TLS 31, planning and merging 20, parsing 12, HTTP 10, writes 9, upkeep of the tier 9, and the loop 7.
+No function in Go has over 3%. I estimated a vectorized scan of a head at 5 us less, and a copy of the heads with current scores and rendered counters at 14 less, which concurrent updates would take back. Neither was built.
 
 ## Wrong guesses
 

@@ -106,6 +106,15 @@ and stopped on all three replicas. No test had a large `keywords` value that was
 The simulation first accepted refusals for 250 ms after a pause, because with the right bound of 58 ms, seed 14 refused a query after 107 ms.
 [Admission by queue delay](simpler-control.md) passes the default 40 seeds at 58 ms.
 
+## A load and immediate writes
+
+While a router loaded its copy, `immediate` writes took 100 to 600 ms at p99. Smaller steps had changed nothing, because every node sends its next step as soon as the last is confirmed.
+The router's queue then always holds a step of each node, and a write waits for two passes through it.
+
+While writes wait for a copy, a node now pauses after each step for its round trip times the number of nodes, up to 150 ms. A load without such writes is as fast as before.
+
+PACING
+
 ## The standard workload at 6197f8e
 
 Three alternating runs with 10 million items: `feeddb bench --rate 9000,24000` at `6197f8e`, and the same load generator with
