@@ -74,7 +74,8 @@ Independent loops, each with its own connections, were not built. The nodes' con
 
 SCALING
 
-PRIORITY
+Builds of segments and heads take up to half of a router for 20 to 100 ms. Letting them sleep for 2 ms at each yield while all workers were behind (2694e854) did not help.
+Of 700 ticks, two routers side by side at 70% of one core had 21, 26 and 27 with a mean wait above 8 ms, against 13, 8 and 33 without it. Searches are slower until a build ends, which may take back the gain. It was removed.
 
 ## Smaller changes
 

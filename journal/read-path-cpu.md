@@ -98,7 +98,7 @@ It executes 32,000 instructions for a query of 430 bytes. A busy machine thus ha
 
 | Change | CPU, relative | Kept |
 |---|---|---|
-| A query that is whole in its first read bypasses fasthttp's connection loop, and has no stack or buffers while it waits. Setting a write deadline no longer wakes a task | SUSP | Yes |
+| A query that is whole in its first read bypasses fasthttp's connection loop, and has no stack or buffers while it waits. Setting a write deadline no longer wakes a task | Paired, without the last part and with rounds of 8 ms: median 0.91, worst 1.09 of 9 samples | Yes |
 | A background pass collapses resident ranges of the heap and the text to huge pages | Paired: median 0.955, worst 1.05 of 9 samples. 35 MiB more are resident | Yes. Done by hand, the text gave about 0.97 and the heap a further 0.94. Why the earlier trial showed 1% is unknown |
 | Prefetching a resumed query's state, and a warm buffer for its hits (6d7121c9, removed by 1857693b) | Paired: median 0.99 of 12 samples | No |
 | A JSON value that carries its kind, and keys that are matched without calls | 31,946 instructions for a feed against 31,827; 7% fewer for increments | No, and not committed |

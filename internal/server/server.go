@@ -143,9 +143,6 @@ func (n *node) startLoop(context.Context) (err error) {
 		n.loop, err = eventloop.New(n.config.BatchInterval)
 		n.addCloser(n.loop.Close)
 	}
-	if !n.config.Self.HasRole(shardmap.RoleStorage) && !n.config.Self.HasRole(shardmap.RoleReader) { // Their searches yield too.
-		n.loop.TakePriority()
-	}
 	return err
 }
 

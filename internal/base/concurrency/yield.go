@@ -12,24 +12,12 @@ import (
 // pollInterval is about the longest time for which yielding goroutines keep the network from being polled.
 const pollInterval = time.Millisecond
 
-// A goroutine that only yields its turn still takes as much of a processor as a worker of an event loop does, and a burst
-// of index builds then halves a router's capacity. So for backlogLifetime after ReportBacklog, Yield sleeps for backlogPause.
-// That leaves the caller about a tenth of a processor, and so it cannot starve.
-const (
-	backlogLifetime = 2 * time.Millisecond
-	backlogPause    = 2 * time.Millisecond
-)
-
 var (
-	backlogExpiry atomic.Int64 // Nanoseconds since processStart.
-	processStart  = time.Now()
-	nextPollAt    atomic.Int64 // Nanoseconds since processStart.
-	pollMutex     sync.Mutex   // Guards the use of the pipe.
-	getPollPipe   = sync.OnceValues(openPollPipe)
+	processStart = time.Now()
+	nextPollAt   atomic.Int64 // Nanoseconds since processStart.
+	pollMutex    sync.Mutex   // Guards the use of the pipe.
+	getPollPipe  = sync.OnceValues(openPollPipe)
 )
-
-// ReportBacklog tells the callers of Yield that more urgent work lacks processors.
-func ReportBacklog() { backlogExpiry.Store(int64(time.Since(processStart) + backlogLifetime)) }
 
 // Yield lets other threads and goroutines run, including those whose sockets have become readable.
 // The caller should hold no lock that a query needs.
@@ -38,10 +26,6 @@ func ReportBacklog() { backlogExpiry.Store(int64(time.Since(processStart) + back
 // that has yielded is. With background work on every processor, a request would wait 10 ms or more to be noticed.
 // A woken thread can also wait for the kernel's next tick, up to 4 ms, behind one that never blocks.
 func Yield() {
-	if int64(time.Since(processStart)) < backlogExpiry.Load() {
-		time.Sleep(backlogPause)
-		return
-	}
 	yieldCore()
 	YieldProcessor()
 }

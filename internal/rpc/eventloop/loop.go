@@ -10,7 +10,6 @@ package eventloop
 import (
 	"cmp"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
@@ -33,7 +32,6 @@ type Loop struct {
 	poller        *poller
 	watchdog      *watchdog // Set only by NewWithWatchdog.
 	batchInterval time.Duration
-	hasPriority   atomic.Bool
 	manualWakeups chan struct{} // Set only in a ManualLoop.
 
 	mutex spinningMutex
@@ -79,13 +77,6 @@ func startLoop(batchInterval time.Duration, watchdog *watchdog) (*Loop, error) {
 		go l.replaceBlockedWorkers()
 	}
 	return l, nil
-}
-
-// TakePriority slows the callers of concurrency.Yield, in the whole process, while all workers of the loop are behind.
-func (l *Loop) TakePriority() {
-	if l != nil {
-		l.hasPriority.Store(true)
-	}
 }
 
 // Close stops the loop. Tasks that have not returned are never resumed.

@@ -124,9 +124,6 @@ func (l *Loop) yieldLocked() {
 		return
 	}
 	l.mutex.Unlock()
-	if l.hasPriority.Load() {
-		concurrency.ReportBacklog()
-	}
 	concurrency.YieldProcessor()
 	l.mutex.Lock()
 }
