@@ -38,7 +38,8 @@ In the model of `TestSaturatedRouterStaysBusyBetweenBatches`, as a share of the 
 
 One pair of real routers side by side gave 5% more answers, under a generator that lacked cores itself.
 
-SCATTER
+Scattered reads were still refused beside idle time. The replies of one batch wait for each other for several milliseconds, which counted against their target of 13 ms for half a second after each backlog.
+The router's wait now counts only in a tick in which the event loop has not run out of work.
 
 ## Hedges
 

@@ -72,8 +72,6 @@ I expected that to lift the routers' limit of 2.0 cores. It did not: [admission]
 
 Independent loops, each with its own connections, were not built. The nodes' connections would still be shared, so most requests would cross threads twice. And a thread that waits for a core would delay all of its clients, where now it delays one task.
 
-SCALING
-
 Builds of segments and heads take up to half of a router for 20 to 100 ms. Letting them sleep for 2 ms at each yield while all workers were behind (2694e854) did not help.
 Of 700 ticks, two routers side by side at 70% of one core had 21, 26 and 27 with a mean wait above 8 ms, against 13, 8 and 33 without it. Searches are slower until a build ends, which may take back the gain. It was removed.
 

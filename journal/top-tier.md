@@ -113,7 +113,8 @@ The router's queue then always holds a step of each node, and a write waits for 
 
 While writes wait for a copy, a node now pauses after each step for its round trip times the number of nodes, up to 150 ms. A load without such writes is as fast as before.
 
-PACING
+Three alternating runs of `immediate-writes` on six busy cores, with 12 nodes a region, 400,000 items and 600 queries/s, over the first 7 s of the load: the worst region's p99 was 68 ms (75 in the worst run)
+instead of 129 (196). The copy loaded half as fast. It was not repeated with 32 nodes.
 
 ## The standard workload at 6197f8e
 
