@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 const (
 	// fenceTimeout allows for two commits of a slow log. A longer wait makes the shard stale instead.
 	fenceTimeout = 1200 * time.Millisecond
+	// maxServiceDelay allows for two heartbeats, which bring the next proof, and for their transit.
+	maxServiceDelay = 1500 * time.Millisecond
 	// minStaleLag is the lag that a shard reports while it is stale for a reason other than the age of its proof.
 	minStaleLag = StaleAfter + time.Millisecond
 )
@@ -44,6 +47,8 @@ type requiredProof struct {
 	// staleSince is when the replica last stopped being published as current, or 0 if it has not been in this process. It is valid unless isCurrent.
 	staleSince time.Duration
 	isCurrent  bool
+	// serviceDueAt is when a replica that has caught up enters service even as stale. It is 0 before that catch-up, and in service.
+	serviceDueAt time.Duration
 }
 
 // BeginFence starts a fence, which appears in Actions.Fences when it has ended.
@@ -83,7 +88,8 @@ func (m *Machine) advanceFence(fence *Fence, fenced fencedReplica) bool {
 	if replica.currentAsOf >= fence.startedAt || m.hasAppliedTargets(fenced.barrier) {
 		return true
 	}
-	if required.isCurrent && m.now < fence.startedAt+fenceTimeout {
+	isServiceDeferred := m.now < required.serviceDueAt
+	if (required.isCurrent || isServiceDeferred) && m.now < fence.startedAt+fenceTimeout {
 		return false
 	}
 	required.asOf = max(required.asOf, fence.startedAt)
@@ -91,6 +97,15 @@ func (m *Machine) advanceFence(fence *Fence, fenced fencedReplica) bool {
 		m.publishFreshness()
 	}
 	return m.now >= required.staleSince+storageapi.ServingLease
+}
+
+// deferService reports whether a replica that has caught up must stay out of service, because it would be stale.
+// Routers divert writes until it is in service, so its first proof is older than their last fence. While
+// it is deferred, fences wait for their targets instead of raising asOf, and the next proof covers that.
+func (m *Machine) deferService(replica *replica) bool {
+	required := &replica.required
+	required.serviceDueAt = cmp.Or(required.serviceDueAt, m.now+maxServiceDelay)
+	return replica.currentAsOf < required.asOf && m.now < required.serviceDueAt
 }
 
 // hasAppliedTargets is advanceBarrier without its exceptions for a member that is silent or has left.

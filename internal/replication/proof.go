@@ -137,8 +137,12 @@ func (m *Machine) advanceServing(replica *replica) {
 	isBehindReachableMember := slices.ContainsFunc(replica.links, func(link *link) bool {
 		return link.synchronizedAsOf < minAsOf && link.peer.unreachableTicks < startupGraceTicks
 	})
+	if isCurrent && m.deferService(replica) {
+		return
+	}
 	if isCurrent || replica.isInitialized && !isBehindReachableMember {
 		replica.enterState(stateServing)
+		replica.required.serviceDueAt = 0
 	}
 }
 
