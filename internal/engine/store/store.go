@@ -84,7 +84,7 @@ type Options struct {
 	minArchivedBytes int    // Replaces defaultMinArchivedBytes.
 	keyErasureBytes  int64  // Replaces defaultKeyErasureBytes.
 	minSavedEntities int    // Replaces defaultMinSavedEntities.
-	isSavedByTest    bool   // No background task saves or discards the indexes.
+	isSavedByTest    bool   // No background task saves or discards the indexes, or frees entities, so two stores can be compared.
 	whileUnlocked    func() // If set, runs in each call of runUnlocked.
 }
 
@@ -194,9 +194,9 @@ func Open(options Options) (*Store, error) {
 	s.background.Go(s.runErasures)
 	if !options.isSavedByTest {
 		s.background.Go(func() { s.runPeriodically("save indexes", s.savedIndexes.maintain) })
+		s.background.Go(func() { s.runPeriodically("free entities", s.freeExpiredEntities) })
 	}
 	s.background.Go(func() { s.runPeriodically("evict entities", s.evictIfDue) })
-	s.background.Go(func() { s.runPeriodically("free entities", s.freeExpiredEntities) })
 	s.background.Go(func() { s.runPeriodically("drop collections", s.dropDeletedCollections) })
 	s.background.Go(func() { s.runOnSignal(s.setSizes.signal, "measure sets", s.measurePendingSets) })
 	return s, nil
