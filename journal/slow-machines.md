@@ -82,6 +82,9 @@ Complete answers under single faults at 70% of capacity, as means of seeds 1 to 
 | Timeouts of lost calls count as delay | With 30% of the calls stalled every node looked full, nothing was hedged, and answers were blank |
 | A limit should remember its use over a tick without reads | It removed the model's last refusals, which follow a gap in the traffic. But feeds at the start of an overload fell from 99.5 to 97.6% complete. Not kept |
 
+Each mechanism was then taken out alone. Two changed no figure of the model beyond its noise, and were removed: the longer delay of hedges while the budget is low,
+and the hedge back to a paused node at home (added in "Choose replicas and time hedges by each node's recent delays"). Without the rule on a node's newest reply, one slow node of three left 73% complete, so it stays.
+
 The budget was nearly empty even without a fault, because calls that were only queued were hedged. The budget's size was never the limit.
 
 ## Clients
@@ -89,3 +92,44 @@ The budget was nearly empty even without a fault, because calls that were only q
 With the first [choice of routers](router-choice.md), the paused router still got a third of the reads: its latency is only about 1.4 times the other's.
 Its share of reads near the deadline differs far more. A weight that followed that ratio at once was rejected, because at the peak one router's burst would send all of its load to the other.
 So a penalty rises and falls at a bounded rate, and takes 6 s to reach its end.
+
+## Result
+
+Three consecutive runs of `slow-machines` on one 32-core machine, with 500,000 items and 10 s after a warm-up of 9 s. They preceded the two removals above, and a further 2.5% of the queries were traced.
+
+| Good | Refused | Blank | Calls; requests that were hedges | Write p99, `immediate`; `eventual` | The paused routers' share | Cores taken by the host |
+|---|---|---|---|---|---|---|
+| 99.95% | 0 | 0 | 2.9; 0.3% | 58; 153 ms | 2% | 0.1 |
+| 99.80% | 0 | 0 | 3.4; 0.2% | 62; 155 ms | 2% | 1.2 |
+| 99.78% | 64 | 0 | 3.2; 0.2% | 68; 159 ms | 2% | 0.1 |
+
+**The target of 99.9% is met in one run of three.** Two bursts of 100 ms hold 194 of the last run's 271 failures, and their cause was not found.
+These runs were not alternated with an earlier version, which gave 90% and, with the first choice of routers, 96% on other hosts.
+Three alternating runs of the routers' changes alone, with 1 million items, say little, because the host took 1.5 to 10 cores: 81, 66 and 90% before, and 92, 83 and 46% after.
+So the gain of each change is known only from the model, and that of the clients' penalty was not measured alone.
+
+Single faults at 28,000 queries/s with 32 nodes a region, one run each of 6 s. The capacity on that host was not measured.
+
+| Fault | Good during it; at the return | `eventual` writes, p99 | Cores taken by the host |
+|---|---|---|---|
+| A killed node | 99.2; 99.1% | 286; 270 ms | 1.3; 0 |
+| A paused node | 99.5; 96.8% | 212; 298 ms | 0.2; 1.8 |
+| A slow disk | 99.94; 99.75% | 205; 146 ms | 1.9; 2.4 |
+| A killed router | 95.5; 90.4% | 1,480; 2,529 ms | 2.8; 5.1 |
+
+No answer was blank. Only the slow disk's outage reached 99.9%, and the other failures were not traced.
+
+## Reading one's own write
+
+In those runs, every feed that followed its viewer's `immediate` write was traced. Eight lacked the write, and each had its lists from another region: 3 of 242 lookups that went there
+around a killed node, and 5 of 16 after a paused node had returned. None that read at home lacked it. In an overload, 3 to 57 such lookups of a phase left their region, as hedges or past a node that seemed slow, and none missed its write.
+That is the likely way in which the gate `own_writes` failed under overload, beside the [diverted writes](write-fences.md), but that failure did not recur.
+
+## What stands in the way
+
+- **A feed that the top tier does not prove** makes two lookups and then calls every node. In the model, such feeds are nearly all remaining failures. Calling the nodes with the first lookup's lists would save a round trip, but the answer would be blank if the viewer's node then failed.
+- **The start of an overload.** A limit allows twice its use until replies show the queue, and 0.5% of the model's feeds time out meanwhile.
+- **Overload at full rate was not measured validly.** At 80,000 queries/s on 32 nodes, and 120,000 on 3, at most 2% of the answers were good, and most were still late in the following phase.
+  The load generator probably cannot send that many on this machine, but its delays were not recorded.
+- **Packet loss** stalls about a tenth of the calls, which no budget of 5% covers. Writes have one connection to each node, and no lanes.
+- **A client's writer** still resends a failed op before its partition's next batch. A slow node no longer fails ops, but a shard without a writable replica holds up the others.

@@ -79,8 +79,7 @@ func (g *Gather) Delegate(delegation *Delegation, now time.Time) bool {
 }
 
 func (t *Tracker) setResumeTime(delegation *Delegation, sentAt time.Time) {
-	hedgeDelay, _ := t.hedging.getDelay(delegation.Deadline.Sub(sentAt))
-	delegation.ResumeAt = sentAt.Add(hedgeDelay)
+	delegation.ResumeAt = sentAt.Add(getHedgeDelay(delegation.Deadline.Sub(sentAt)))
 }
 
 func (g *Gather) needsOnlyLists() bool {

@@ -8,24 +8,13 @@ import (
 
 // This file decides when a scheduler hedges a call, and with which priority. hedging.go has the budget.
 
-// chooseHedgeDelay returns how long beyond its round trip a call may take before it is hedged. A depleted budget lengthens
-// that, unless the answer is blank, or the peer has stopped in an uncongested region: other regions would be out of reach by then.
+// chooseHedgeDelay returns how long beyond its round trip a call may take before it is hedged.
 func (s *scheduler) chooseHedgeDelay(attempt *attempt) time.Duration {
 	timeLeft := s.Timeout - attempt.SentAt.Sub(s.Start)
-	delay, extension := s.tracker.hedging.getDelay(timeLeft)
 	if attempt.RoundTrip == 0 && !attempt.isOvertaken() {
-		delay = s.adaptHedgeDelay(attempt, delay, timeLeft)
+		return s.adaptHedgeDelay(attempt, getHedgeDelay(timeLeft), timeLeft)
 	}
-	switch {
-	case extension == 0, !attempt.isPending, s.merged == s.unproven:
-		return delay
-	case s.tracker.queueDelay.isCongested():
-	case s.hasStopped(attempt.Peer), attempt.Peer.history.hasLongTail:
-		return delay
-	case !s.waitUntil(attempt.getReplyDue().Add(delay)):
-		s.waitForStop(attempt.Peer)
-	}
-	return delay + extension
+	return getHedgeDelay(timeLeft)
 }
 
 // adaptHedgeDelay fits delay to the replies that have arrived. A call is late after twice the time that nine in ten take.
@@ -111,26 +100,10 @@ func (s *scheduler) hedgeRemoteAttemptEarly(attempt *attempt, shards shard.Set) 
 	if attempt.RoundTrip == 0 || attempt.Peer.IsRelay {
 		return
 	}
-	if shards = s.hedgeAtHome(attempt, shards); shards.IsEmpty() {
-		return
-	}
 	farthest := s.tracker.regions[len(s.tracker.regions)-1]
 	hedgeAt := s.now.Add(s.timeLeft - farthest.roundTrip - s.Timeout/8)
 	// The hedge must not be in the same round as its call.
 	if !s.waitUntil(selectLater(hedgeAt, attempt.SentAt.Add(time.Microsecond))) {
-		s.assignShards(shards, dispatch{purpose: PurposeHedge, hedgeDepth: maxHedgeDepth, lastTier: tierServing, regions: remoteOnly, priority: s.assessRisk(attempt.Peer)})
+		s.assignShards(shards, dispatch{purpose: PurposeHedge, hedgeDepth: maxHedgeDepth, lastTier: tierServing, isRemoteOnly: true, priority: s.assessRisk(attempt.Peer)})
 	}
-}
-
-// hedgeAtHome also asks the home replica for the shards of a remote attempt, while a quarter of the timeout is left, or at
-// once if the attempt will not have ended by then. That replica may have been only paused. It returns the other shards.
-func (s *scheduler) hedgeAtHome(attempt *attempt, shards shard.Set) shard.Set {
-	hedgeAt := s.now.Add(s.timeLeft - s.Timeout/4)
-	if attempt.getReplyDue().Add(s.tracker.queueDelay.estimate).After(hedgeAt) || s.hasStopped(attempt.Peer) {
-		hedgeAt = attempt.SentAt.Add(time.Microsecond)
-	}
-	if s.waitUntil(hedgeAt) {
-		return shards
-	}
-	return s.assignShards(shards, dispatch{purpose: PurposeHedge, hedgeDepth: 1, lastTier: tierPaused, regions: homeOnly, priority: s.assessRisk(attempt.Peer)})
 }

@@ -62,19 +62,13 @@ func (h *hedging) takeToken(priority hedgePriority) bool {
 // chargeCalls pays for calls that have earned tokens and then proved to be extra.
 func (h *hedging) chargeCalls(count int) { h.tokens -= (1 + hedgeTokensPerCall) * float64(count) }
 
-// isDepleted reports whether the budget is below a quarter. The remainder is for calls that have stalled.
+// isDepleted reports whether the budget no longer pays for a call that is merely late.
 func (h *hedging) isDepleted() bool { return h.tokens < h.getReserve(priorityOverdue) }
 
 func (h *hedging) isOverdrawn() bool { return h.tokens < 0 }
 
-// getDelay returns how long beyond its round trip a call may take before it is hedged.
-// The extension rises as the budget runs out, which then pays for the slowest calls instead of the first.
-func (h *hedging) getDelay(timeLeft time.Duration) (delay, extension time.Duration) {
-	if h.isDepleted() {
-		extension = scaleDuration(timeLeft/3, min(1-4*h.tokens/h.getCapacity(), 1))
-	}
-	return max(timeLeft/4, minHedgeDelay), extension
-}
+// getHedgeDelay returns the usual time beyond its round trip after which a call is hedged.
+func getHedgeDelay(timeLeft time.Duration) time.Duration { return max(timeLeft/4, minHedgeDelay) }
 
 // isOvertaken reports whether the peer has answered a later call, so that this one is not merely queued.
 func (c *Call) isOvertaken() bool { return c.Peer.newestAnswered.Sub(c.SentAt) > overtakingMargin }

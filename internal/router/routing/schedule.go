@@ -15,7 +15,6 @@ const (
 	tierPreferred  tier = iota // As tierCurrent, and its breaker and recent delays admit the read.
 	tierCurrent                // Responsive and current, and near enough to leave slack.
 	tierServing                // Responsive, and possibly stale.
-	tierPaused                 // In the home region, current, and silent for a short time.
 	tierReachable              // Silent or slow, or last seen catching up.
 	tierLastResort             // Unreachable, but in the home region, where trying it costs little time.
 )
@@ -38,18 +37,9 @@ type dispatch struct {
 	defersHomeCalls bool // The calls within the home region are left to a later dispatch.
 	priority        hedgePriority
 	overdue         *Call // The call that is hedged, if any.
-	regions         regionFilter
+	isRemoteOnly    bool
 	mayRepeat       bool // A peer may be asked for shards that it has been asked for already.
 }
-
-// regionFilter restricts the regions of a dispatch.
-type regionFilter uint8
-
-const (
-	anyRegion regionFilter = iota
-	homeOnly
-	remoteOnly
-)
 
 // newScheduler requires Tracker.mutex.
 func (g *Gather) newScheduler(isLookup bool, now, deadline time.Time) scheduler {
@@ -176,13 +166,10 @@ func (s *scheduler) assignShards(shards shard.Set, how dispatch) shard.Set {
 		return shards
 	}
 	firstIndex := len(s.attempts)
-	regions := s.orderRegions(make([]*region, 0, 8), how.regions)
+	regions := s.orderRegions(make([]*region, 0, 8), how.isRemoteOnly)
 search:
 	for tier := range how.lastTier + 1 {
-		switch {
-		case how.regions == homeOnly && tier == tierServing: // A current replica has been asked already.
-			continue
-		case how.regions != homeOnly && tier == tierPaused: // The remaining shards will probably be missing.
+		if tier == tierReachable { // The remaining shards will probably be missing.
 			s.tracker.raisedLimitUntil = s.now.Add(raisedLimitTime)
 		}
 		for _, region := range regions {
@@ -217,12 +204,12 @@ func (s *scheduler) listCandidates(region *region) []*Peer {
 // orderRegions appends the regions that can answer in time, by distance. While load is rerouted, the
 // first remote region is drawn in proportion to its slack, which spreads that load. Otherwise it is
 // the nearest, which usually confirmed the home region's writes and so holds them already.
-func (s *scheduler) orderRegions(regions []*region, filter regionFilter) []*region {
+func (s *scheduler) orderRegions(regions []*region, isRemoteOnly bool) []*region {
 	firstRemote, totalSlack := 0, time.Duration(0)
 	for _, region := range s.tracker.regions {
-		if region.isHome && filter != remoteOnly {
+		if region.isHome && !isRemoteOnly {
 			regions, firstRemote = append(regions, region), 1
-		} else if !region.isHome && filter != homeOnly && s.canReach(region) {
+		} else if !region.isHome && s.canReach(region) {
 			regions, totalSlack = append(regions, region), totalSlack+s.getSlack(region)
 		}
 	}
@@ -258,9 +245,7 @@ func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
 		return nil
 	case tier == tierReachable:
 		return &peer.assigned
-	case tier == tierPaused && s.isBrieflySilent(peer):
-		return &peer.current
-	case tier == tierPaused, s.isUnresponsive(peer):
+	case s.isUnresponsive(peer):
 		return nil
 	case tier == tierServing && s.ExcludeStale:
 		return &peer.current
@@ -290,10 +275,6 @@ func (s *scheduler) isUnresponsive(peer *Peer) bool {
 
 func (s *scheduler) hasStopped(peer *Peer) bool {
 	return peer.unansweredCount >= silenceCount && peer.isSilent(s.now, s.getSilenceTimeout(peer))
-}
-
-func (s *scheduler) isBrieflySilent(peer *Peer) bool {
-	return peer.region.isHome && s.hasStopped(peer) && !peer.isSilent(s.now, minLongSilence)
 }
 
 // getSilenceTimeout is longer for a home node that is often paused, since its pauses have been short, and its calls are hedged in time.
