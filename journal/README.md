@@ -13,9 +13,15 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The cost of a search](index-search-cost.md)
 - [Searching a node with 62 million items](dense-search.md)
 - [Summed boosts on a dense node](summed-boosts.md)
+- [Making a scan of summed boosts shorter](summed-scan.md)
+- [How many specific rules a top tier has](top-tier-rules.md)
+- [Weights](weights.md)
+- [Reranking](reranking.md)
+- [Exploration](exploration.md)
 - [Filters on counters](counter-filters.md)
 - [The cost of the top tier's search](top-tier-search-cost.md)
 - [Batches of reads on a clock](read-batches.md)
+- [Frames of queries](query-frames.md)
 - [Where a router's CPU goes](read-path-cpu.md)
 - [Decayed counters and rates](decay-and-rates.md)
 - [Text analysis](text-analysis.md)
@@ -31,12 +37,15 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Writes in a large region](write-rounds.md)
 - [Two classes of write](write-classes.md)
 - [Which ops a router may send to a second origin](write-failover.md)
+- [Writes that go to another region](write-fences.md)
 - [Resending part of a batch](client-resends.md)
 - [Group commit](group-commit.md)
 - [Torn writes in the log](torn-writes.md)
 - [The store's write path](store-write-path.md)
 - [The cost of a live write](live-write-cost.md)
 - [Write latency at the peak](peak-write-latency.md)
+- [The write path of a node that shares a core](node-write-path.md)
+- [Restarting from saved indexes](saved-indexes.md)
 - [The identity table](identity-table.md)
 - [Ops on large entities](large-entities.md)
 - [Queries for a rank profile that is not indexed yet](added-profiles.md)
@@ -75,6 +84,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Congestion that sustains itself](congestion.md)
 - [Control from one queue delay](simpler-control.md)
 - [What counts as overload](admission-signals.md)
+- [Answers on slow machines](slow-machines.md)
+- [How clients choose a router](router-choice.md)
 - [Tracing late and degraded answers](late-answers.md)
 - [Threads, wakeups and the router's event loop](event-loop.md)
 - [The cost of a call between nodes](transport.md)
