@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 )
 
 // Rerank orders the best Candidates hits by Expression instead of their score. Caps and the limit then apply.
@@ -26,27 +27,36 @@ type Diversity struct {
 	MaxHits int `json:"max_hits,omitzero"`
 	// At least MinGap hits lie between two with one value. It requires a Rerank.
 	MinGap int `json:"min_gap,omitzero"`
-	// And holds further rules, and requires a Rerank. In JSON, all rules then form one list.
-	And []Diversity `json:"-"`
+	// And is the next rule, and requires a Rerank. In JSON, all rules then form one list. A slice would make Diversity incomparable.
+	And *Diversity `json:"-"`
 }
 
 // diversityRule is a Diversity without its methods.
 type diversityRule Diversity
 
-func (d Diversity) appendRules(rules []diversityRule) []diversityRule {
-	rules = append(rules, diversityRule(d))
-	for _, further := range d.And {
-		rules = further.appendRules(rules)
+// JoinRules returns the rules as one Diversity, or nil if there is none. It replaces their And.
+func JoinRules(rules ...Diversity) (first *Diversity) {
+	for _, rule := range slices.Backward(rules) {
+		rule.And = first
+		first = &rule
+	}
+	return first
+}
+
+// ListRules is the inverse of JoinRules.
+func (d *Diversity) ListRules() (rules []Diversity) {
+	for ; d != nil; d = d.And {
+		rules = append(rules, Diversity{Field: d.Field, MaxHits: d.MaxHits, MinGap: d.MinGap})
 	}
 	return rules
 }
 
 // MarshalJSON writes one rule as an object, and several as a list.
 func (d Diversity) MarshalJSON() ([]byte, error) {
-	if len(d.And) == 0 {
+	if d.And == nil {
 		return json.Marshal(diversityRule(d))
 	}
-	return json.Marshal(d.appendRules(nil))
+	return json.Marshal(d.ListRules())
 }
 
 // UnmarshalJSON reads a rule, or a list of at least one. It refuses unknown keys.
@@ -63,7 +73,6 @@ func (d *Diversity) UnmarshalJSON(text []byte) error {
 	if len(rules) == 0 {
 		return Errorf(CodeInvalidValue, "diversity is an empty list; expected at least one rule")
 	}
-	*d = rules[0]
-	d.And = append(d.And, rules[1:]...)
+	*d = *JoinRules(rules...)
 	return nil
 }

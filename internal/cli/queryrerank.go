@@ -53,8 +53,7 @@ func (f *pageFlags) setDiversity(query *api.QueryRequest) error {
 		rules = append(rules, api.Diversity{Field: field, MinGap: minGap})
 	}
 	if len(rules) > 0 {
-		query.Diversity = new(rules[0])
-		query.Diversity.And = rules[1:]
+		query.Diversity = api.JoinRules(rules...)
 	}
 	return nil
 }

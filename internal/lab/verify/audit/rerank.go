@@ -32,10 +32,7 @@ func (r *read) newPageEntry(target *entity) pageEntry {
 
 // listRules returns the diversity rules of the request, which are by group.
 func (r *read) listRules() []api.Diversity {
-	if r.request.Diversity == nil {
-		return nil
-	}
-	return append([]api.Diversity{*r.request.Diversity}, r.request.Diversity.And...)
+	return r.request.Diversity.ListRules()
 }
 
 // mayFollow reports whether next breaks no rule as the hit after earlier.

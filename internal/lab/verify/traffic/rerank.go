@@ -20,11 +20,7 @@ func (c *Clients) scrollRerankedPages(ctx context.Context, random *rand.Rand, ta
 	request := c.newComposedQuery(random)
 	request.Rerank = newRerank(random, request.Limit, c.entities.pickNumber(random))
 	if random.IntN(3) > 0 {
-		spaced := api.Diversity{Field: history.FieldGroup, MinGap: 1 + random.IntN(2)}
-		if request.Diversity != nil {
-			spaced.And = []api.Diversity{*request.Diversity}
-		}
-		request.Diversity = &spaced
+		request.Diversity = &api.Diversity{Field: history.FieldGroup, MinGap: 1 + random.IntN(2), And: request.Diversity}
 	}
 	c.scrollTwoPages(ctx, target, request)
 }
