@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -185,6 +186,51 @@ func TestCounterFiltersEqualBruteForceAndReadFewRows(t *testing.T) {
 		maxRows := 2*len(g.listMatches(plan, g.newScope(200))) + largeSegmentEntities/50
 		if err := g.index.Search(plan, g.newScope(200), hits); err != nil || hits.Candidates > maxRows {
 			t.Errorf("filters %+v read %d rows with error %v, expected at most %d", filters, hits.Candidates, err, maxRows)
+		}
+	}
+}
+
+// A new viewer who has only skipped has no positive weight, so no item gains the source's boost.
+func TestDislikesAloneEqualBruteForceAndReadFewRows(t *testing.T) {
+	t.Parallel()
+	const maxRows = 1000
+	g := newLargeSegment(t)
+	entries := []weights.Entry[float64]{{Key: []byte("w0"), Value: -1}, {Key: []byte("w1"), Value: -0.5}, {Key: []byte("w2"), Value: -0.75}}
+	disliked := g.newInCondition("topics")
+	disliked.Keys, disliked.IsWeighted = weights.AppendNumberList(nil, &shard.Hasher{Secret: testSecret, ShardCount: g.shardCount}, entries), true
+	for _, testCase := range []struct {
+		sourceCount int
+		sumsBoosts  bool
+	}{{2, true}, {2, false}, {1, true}} {
+		plan := &query.Plan{
+			Profile: *g.collection.FindProfile("top"), SumsBoosts: testCase.sumsBoosts,
+			Sources: []query.Source{{Condition: disliked, Boost: 30}, {}}[:testCase.sourceCount],
+			Filters: []query.Condition{g.newInCondition("language", "k0", "k1", "k2", "k3", "k4")}, // It has no head.
+		}
+		g.checkComposedSearch(plan, g.newScope(20))
+		if hits := new(query.Hits); g.index.Search(plan, g.newScope(20), hits) != nil || hits.Candidates > maxRows {
+			t.Errorf("%+v: the search read %d rows, expected no error and at most %d", testCase, hits.Candidates, maxRows)
+		}
+	}
+}
+
+func TestRareAlternativesEqualBruteForceAndReadFewRows(t *testing.T) {
+	t.Parallel()
+	const maxRows = largeSegmentEntities / 20
+	g := newLargeSegment(t)
+	undated := query.Condition{Operator: query.OperatorNotExists, Field: g.findField("created_at")}
+	oldest := g.newRangeCondition("created_at", 0, (g.newestTime-4*86_400+100)*1e6)
+	newAnyCondition := func(alternatives ...query.Condition) query.Condition {
+		return query.Condition{Operator: query.OperatorAny, Alternatives: slices.Collect(slices.Chunk(alternatives, 1))}
+	}
+	g.putEntity("undated", g.newValues(map[string]schema.Value{"views": schema.CounterValue(0)}))
+	for _, filter := range []query.Condition{undated, newAnyCondition(undated, oldest), newAnyCondition(oldest, g.newInCondition("creator", "k2999"))} {
+		plan := &query.Plan{Profile: *g.collection.FindProfile("top"), Filters: []query.Condition{filter}}
+		if len(g.checkSearch(plan, g.newScope(200))) == 0 {
+			t.Errorf("filter %+v has no hits, expected some", filter)
+		}
+		if hits := new(query.Hits); g.index.Search(plan, g.newScope(200), hits) != nil || hits.Candidates > maxRows {
+			t.Errorf("filter %+v read %d rows, expected no error and at most %d", filter, hits.Candidates, maxRows)
 		}
 	}
 }

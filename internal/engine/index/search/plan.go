@@ -6,7 +6,6 @@ import (
 
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
-	"github.com/feeddb/feeddb/internal/engine/index/segment"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
@@ -159,12 +158,9 @@ func (s *searcher) planRange(plan *segmentPlan, filter *condition) bool {
 		return true
 	}
 	buckets := plan.segment.Buckets(column)
-	overlaps := func(bucket *segment.Bucket) bool {
-		return bucket.Maximum != 0 && filter.overlaps(bucket.Minimum, bucket.Maximum)
-	}
 	count, head := 0, plan.rankCount
 	for index := range buckets {
-		if bucket := &buckets[index]; overlaps(bucket) {
+		if bucket := &buckets[index]; filter.mayMatchBucket(bucket) {
 			count, head = count+len(bucket.Postings), min(head, bucket.Head)
 		}
 	}
@@ -178,7 +174,7 @@ func (s *searcher) planRange(plan *segmentPlan, filter *condition) bool {
 		return plan.addClause(values)
 	}
 	for index := range buckets {
-		if bucket := &buckets[index]; overlaps(bucket) != values.isNegated {
+		if bucket := &buckets[index]; filter.mayMatchBucket(bucket) != values.isNegated {
 			values.lists = append(values.lists, bucket.List())
 		}
 	}

@@ -1,10 +1,13 @@
 package search
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/engine/index/segment"
 	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
 // residualFilter is a filter that no posting list proves, so it is tested on each candidate.
@@ -45,17 +48,23 @@ func (s *searcher) meetsCondition(c *condition, words []uint64, record entity.Re
 	}
 }
 
-// planResidualFilters adds a clause for each filter whose alternatives all require one of some terms,
+// planResidualFilters adds a clause for each filter whose alternatives all have posting lists,
 // and reports whether anything can still match.
 func (s *searcher) planResidualFilters(plan *segmentPlan) bool {
 	for _, filter := range s.residualFilters {
 		plan.pending |= checkFilters
-		if keyCount, hasTerms := filter.countRequiredKeys(); !hasTerms || plan.lookupCount+keyCount > maxEnumeratedKeys {
+		if !s.isWorthAClause(plan, filter) {
 			continue
 		}
 		union := s.newClause(false)
 		for _, alternative := range filter {
-			s.finder.addTermLists(union, plan, findTermCondition(alternative))
+			if listed := s.findListedCondition(plan, alternative); listed.field.HasTerms() {
+				s.finder.addTermLists(union, plan, listed)
+			} else {
+				for bucket := range s.findBuckets(plan, listed) {
+					union.lists = append(union.lists, bucket.List())
+				}
+			}
 		}
 		if !plan.addClause(union) {
 			return false
@@ -64,23 +73,64 @@ func (s *searcher) planResidualFilters(plan *segmentPlan) bool {
 	return true
 }
 
-func (f residualFilter) countRequiredKeys() (keyCount int, hasTerms bool) {
-	for _, alternative := range f {
-		required := findTermCondition(alternative)
-		if required == nil {
-			return 0, false
+// isWorthAClause is false if buckets would hold over a quarter of the ranks, because a page then ends after few candidates.
+func (s *searcher) isWorthAClause(plan *segmentPlan, filter residualFilter) bool {
+	lookupCount, bucketRankCount := plan.lookupCount, 0
+	for _, alternative := range filter {
+		switch listed := s.findListedCondition(plan, alternative); {
+		case listed == nil:
+			return false
+		case listed.field.HasTerms():
+			lookupCount += listed.keys.Len()
+		default:
+			for bucket := range s.findBuckets(plan, listed) {
+				if bucketRankCount += len(bucket.Postings); bucketRankCount > int(plan.rankCount)/4 {
+					return false
+				}
+			}
 		}
-		keyCount += required.keys.Len()
 	}
-	return keyCount, true
+	return lookupCount <= maxEnumeratedKeys
 }
 
-// findTermCondition returns a condition whose every match has the term of one of its keys, or nil.
-func findTermCondition(conditions []condition) *condition {
+// findListedCondition returns a condition whose every match is in the list of one of its terms or buckets, or nil.
+func (s *searcher) findListedCondition(plan *segmentPlan, conditions []condition) (listed *condition) {
 	for index := range conditions {
-		if candidate := &conditions[index]; candidate.operator == query.OperatorIn && candidate.field.HasTerms() {
+		switch candidate := &conditions[index]; {
+		case candidate.operator == query.OperatorIn && candidate.field.HasTerms():
 			return candidate
+		case candidate.operator != query.OperatorNotIn && candidate.operator != query.OperatorExists && len(s.getBuckets(plan, candidate.field)) > 0:
+			listed = candidate
 		}
 	}
-	return nil
+	return listed
+}
+
+// getBuckets returns nil unless field is a number or a timestamp that the segment was built with.
+func (s *searcher) getBuckets(plan *segmentPlan, field *entity.Field) []segment.Bucket {
+	if field.Type != schema.TypeNumber && field.Type != schema.TypeTimestamp {
+		return nil
+	}
+	return plan.segment.Buckets(s.layout.FindRangeColumn(field.ID))
+}
+
+// findBuckets iterates over the buckets that may hold a match of an In, Range or NotExists condition.
+func (s *searcher) findBuckets(plan *segmentPlan, listed *condition) iter.Seq[*segment.Bucket] {
+	return func(yield func(*segment.Bucket) bool) {
+		buckets := s.getBuckets(plan, listed.field)
+		s.timer.chargeTime(bucketsNanoseconds)
+		for index := range buckets {
+			if bucket := &buckets[index]; listed.mayMatchBucket(bucket) && !yield(bucket) {
+				return
+			}
+		}
+	}
+}
+
+func (c *condition) mayMatchBucket(bucket *segment.Bucket) bool {
+	holdsAbsentValues := bucket.Maximum == 0
+	if c.operator == query.OperatorNotExists {
+		return holdsAbsentValues
+	}
+	return !holdsAbsentValues && c.overlaps(bucket.Minimum, bucket.Maximum)
 }

@@ -35,6 +35,9 @@ func (p *sumPlanner) planScan() bool {
 		candidateRate *= min(float64(p.scan.group.rankCount)/float64(p.target.rankCount), 1)
 	}
 	p.planAddends()
+	if !p.scan.hasLists() && !p.matcher.hasWeights { // Dislikes have no lists, but only the scan knows that they add nothing.
+		return false
+	}
 	return p.scan.finish(p.target.segment.WordCount()) && p.scan.isCheaperThanRows(candidateRate)
 }
 
@@ -94,7 +97,10 @@ func (p *sumPlanner) planAddends() {
 		case !source.field.HasTerms():
 			p.scan.minBoost += max(boost, 0)
 		case p.getSource(position).IsWeighted:
-			p.planWeights(source, p.getSource(position))
+			highestGain := p.planWeights(source, p.getSource(position))
+			if isSoleSource := position == positions[0] && len(positions) == 1; isSoleSource && p.query.SumsBoosts {
+				p.scan.minBoost += min(highestGain, 0)
+			}
 		case position == positions[0] && len(positions) == 1: // Every rank of the group has it.
 			p.scan.minBoost += boost
 		case boost > 0 && source.hasDisjointLists():
@@ -111,14 +117,17 @@ func (p *sumPlanner) planAddends() {
 }
 
 // planWeights adds the keys that have positive weights. Leaving out the others, and the clamp of their sum, only raises the bound.
-func (p *sumPlanner) planWeights(resolved *condition, source *query.Source) {
-	weights := p.scope.ResolveWeights(&source.Condition)
+// It returns the highest gain of one key. If that is negative, no match of the source gains more.
+func (p *sumPlanner) planWeights(resolved *condition, source *query.Source) (highestGain float64) {
+	weights, highestGain := p.scope.ResolveWeights(&source.Condition), -source.Boost
 	for key, list := range p.finder.findLists(p.target, resolved) {
 		index, _ := resolved.keys.Search(key)
-		if gain := weights.GetWeight(index).ComputeGain(source.Boost); gain > 0 {
+		gain := weights.GetWeight(index).ComputeGain(source.Boost)
+		if highestGain = max(highestGain, gain); gain > 0 {
 			p.scan.addends.addList(addendList{List: list, key: key, boost: gain, field: source.Field}, p.getMaxValues(resolved.field))
 		}
 	}
+	return highestGain
 }
 
 // hasDisjointLists reports whether no entity has two of the condition's keys.

@@ -113,11 +113,12 @@ func (c *sumScan) deferBoost(ranks *clause, boost float64) {
 	c.deferred = append(c.deferred, deferredSet{ranks: ranks, boost: math.Abs(boost)})
 }
 
-// finish assigns the weights in a segment of wordCount words, and reports whether the sums can tell entities apart.
+func (c *sumScan) hasLists() bool { return !c.addends.isEmpty() || len(c.deferred) > 0 }
+
+// finish assigns the weights in a segment of wordCount words, and reports whether a sum can bound an entity below maxBoost.
 func (c *sumScan) finish(wordCount int) bool {
 	c.unitBoost = (c.maxBoost - c.minBoost) / (math.MaxUint8 - 1)
-	hasUnits := c.unitBoost > 0 && !math.IsInf(c.unitBoost, 0)
-	if !hasUnits || (c.addends.isEmpty() && len(c.deferred) == 0) {
+	if hasUnits := c.unitBoost > 0 && !math.IsInf(c.unitBoost, 0); !hasUnits {
 		return false
 	}
 	for index := range c.addends.sparse {
