@@ -60,7 +60,9 @@ func (c *shardCopy) admitProof(proof shardProof, requestedAt time.Duration) bool
 		c.phase = phaseNeedsSnapshot
 		return false
 	}
-	if currentAsOf := requestedAt - proof.lag; c.phase == phaseUnproven || currentAsOf > c.currentAsOf {
+	// A stale source overrides a newer proof: it may have ended a fence without the write (see replication.Fence).
+	isSourceStale := proof.lag > stream.StaleAfter
+	if currentAsOf := requestedAt - proof.lag; c.phase == phaseUnproven || isSourceStale || currentAsOf > c.currentAsOf {
 		c.phase, c.currentAsOf = phaseServing, currentAsOf
 	}
 	return true
