@@ -14,12 +14,23 @@ func (n *Node) handleFence(call *transport.Request) {
 	if err := fence.Decode(call.Body); err != nil {
 		call.ReplyError(err)
 	} else if !n.queueInput(func(now time.Duration) { n.machine.BeginFence(now, fence) }) {
-		n.finishFence(fence) // A node that has stopped serves nothing.
+		n.finishFence(fence)
 	}
 }
 
-// finishFence replies once the region's top tiers and readers have what the store has.
+// finishFence takes a fence that has ended, or that the node's stop has cut short.
+// A node that has stopped serves nothing, but its readers serve without the fenced writes until their lease ends.
 func (n *Node) finishFence(fence *replication.Fence) {
+	stoppedAt := time.Duration(n.stoppedAt.Load())
+	if stoppedAt != 0 && len(n.options.Meta.Current().Map.ListReaders(n.options.Self.ID)) > 0 {
+		time.AfterFunc(stoppedAt+storageapi.ServingLease-n.uptime.Elapsed(), func() { n.replyToFence(fence) })
+	} else {
+		n.replyToFence(fence)
+	}
+}
+
+// replyToFence replies once the region's top tiers and readers have what the store has.
+func (n *Node) replyToFence(fence *replication.Fence) {
 	reply := func() { fence.Caller.(*transport.Request).Reply(new(storageapi.WriteReply).AppendTo(nil)) }
 	if n.options.BeforeWriteReply == nil {
 		reply()

@@ -92,6 +92,7 @@ type Node struct {
 	// clockAtStart is the cluster's time at the start of uptime. It is nil before the first tick.
 	clockAtStart   atomic.Pointer[hlc.Reading]
 	truncateBefore atomic.Uint64 // A wal.Location.
+	stoppedAt      atomic.Int64  // The uptime at which stop took the shards out of service, or 0 before that.
 
 	pipelines        [3]*pipeline    // Indexed by replication.Pipeline.
 	drainTask        *eventloop.Task // Drains the Machine after queueInput, and at its deadlines.
@@ -212,6 +213,9 @@ func (n *Node) performActions(actions *replication.Actions) {
 	if actions.Freshness != nil {
 		n.publishClock() // A node that started with a wrong clock can enter service before its next tick.
 		n.freshness.Store(actions.Freshness)
+	}
+	if n.stopCause != nil {
+		n.stoppedAt.Store(int64(n.uptime.Elapsed()))
 	}
 	for _, message := range actions.Messages {
 		// The protocol recovers from a lost message, and the transport logs and counts the failure.
