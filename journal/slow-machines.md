@@ -119,6 +119,9 @@ Single faults at 28,000 queries/s with 32 nodes a region, one run each of 6 s. T
 
 No answer was blank. Only the slow disk's outage reached 99.9%, and the other failures were not traced.
 
+Overload, with the load generator on cores of its own: three routers share one core, and 8,000 queries/s follow 4,000. In one run each, `2eadcfb` gave 3,633 good answers a second and 8,512 late ones,
+and recovered after 2.8 s. This version, with all other changes since, gave 5,839 and 1,672, and recovered after 0.5 s. So the excess is still not all refused at once.
+
 ## Reading one's own write
 
 In those runs, every feed that followed its viewer's `immediate` write was traced. Eight lacked the write, and each had its lists from another region: 3 of 242 lookups that went there
