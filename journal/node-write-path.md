@@ -61,3 +61,29 @@ An execution trace of five nodes over 28 s found no step of a checkpoint over 15
 | A partner delays the commit of an eventual round to share another | 1.6% | The gate of `eventual` writes has no 15 ms to spare |
 | Two system calls fewer for each wakeup of the event loop | 1% | |
 | One connection for both directions of replication, which saves TCP's acknowledgements | 1.5% | |
+
+## Where the targets stand
+
+8f6fbfd on 32 cores with 1 million items and TLS. One run each, of 6 s after 6 s of warmup. No answer was wrong.
+
+| Standard workload | Queries/s | Good | Router; storage cores | `immediate` p99 in region a, ms |
+|---|---|---|---|---|
+| 32 nodes and 2 routers a region | 12,000 | 100%, every gate | 3.3; 4.6 | 19 |
+| | 45,000 | 96.0% | 8.0; 8.9 | 59 |
+| | 60,000 | 81.4% | 10.3; 10.4 | 75 |
+| 128 nodes | 12,000 | 1.5% | 8.4; 14.9 | 1,990 |
+| 8 routers | 12,000 | 28.6% | 9.0; 9.4 | over 490 |
+
+- **Storage misses its 7 cores at the peak by half.** The profile above has no part whose removal would close that gap.
+- **Growth misses its factor of 1.5.** With 128 nodes, the 15 storage cores are full: each node has the fixed cost of its rounds and batches, and a scatter searches four times as many indexes.
+  With 8 routers a region, 24 routers fill their 9 cores. They were probably still loading their top tiers, so that row does not show a steady state.
+
+| `immediate-writes`, while the host withheld 0.3 to 4.6 cores | Queries/s | Good | Good/s per core | Write p50; p99 in region a, ms |
+|---|---|---|---|---|
+| 88cf0e3 | 12,000 | 99.7% | 697 | 30; 62 |
+| | 30,000 | 61.1% | Not recorded | 87; 145 |
+| 8f6fbfd | 12,000 | 99.3% | 644 | 37; 84 |
+| | 30,000 | 88.8% | 1,174 | 103; 253 |
+| | 45,000 | 78.6% | 1,503 | 60; 153 |
+
+Its gate is missed at every rate. At 12,000 queries/s a node gets 1.8 calls in 9 ms, too few for a round, and the nodes use 11.7 of their 15 cores.
