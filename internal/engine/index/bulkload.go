@@ -9,6 +9,9 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
+// reportedBatchLength is the number of entities that Finish reports to the watchers while writers wait.
+const reportedBatchLength = 256
+
 // BulkLoad adds many entities to an index that is in use. A Put would index each of them two or three times on its
 // way through flushes and compactions. Finish indexes them once, on all processors, and until then searches may miss them.
 //
@@ -42,7 +45,7 @@ func (b *BulkLoad) addSlot(slot entity.Slot) []*indexedProfile {
 	return b.profiles
 }
 
-// Finish returns once searches find every entity. It may overlap or follow the index's Close.
+// Finish returns once searches find every entity, and every Watcher has it. It may overlap or follow the index's Close.
 func (b *BulkLoad) Finish() {
 	var slots []entity.Slot
 	for index := range b.lists {
@@ -50,5 +53,15 @@ func (b *BulkLoad) Finish() {
 	}
 	for index := 0; index < len(b.profiles) && len(slots) > 0; index++ {
 		b.profiles[index].BuildSlots(slots)
+	}
+	b.reportSlots(slots)
+}
+
+// reportSlots keeps the promise of Watch: a search may have missed these entities although it started after their Put.
+func (b *BulkLoad) reportSlots(slots []entity.Slot) {
+	for batch := range slices.Chunk(slots, reportedBatchLength) {
+		_ = b.Index.ReadEntities(func(store *entity.Store) { // A closed index has no search.
+			b.Index.watchers.recordSlots(store.Layout(), batch)
+		})
 	}
 }

@@ -78,6 +78,15 @@ func (w *watchers) recordWrite(handle *entity.Handle, isReplacement bool) {
 	}
 }
 
+// recordSlots reports the entities in slots as written, with their values unchanged.
+func (w *watchers) recordSlots(layout *entity.Layout, slots []entity.Slot) {
+	w.updateAll(func(changes *Changes) {
+		for _, slot := range slots {
+			changes.Written = append(changes.Written, Change{Location: entity.Location{IDKey: layout.LoadIDKey(slot), Slot: slot}})
+		}
+	})
+}
+
 func (w *watchers) recordRemoval(handle *entity.Handle, id []byte) {
 	if w.isActive.Load() {
 		removal := Removal{entity.Location{IDKey: handle.IDKey, Slot: handle.Slot}, string(id)}
