@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"time"
 
 	"github.com/feeddb/feeddb/api"
@@ -12,7 +14,30 @@ type attemptResult struct {
 	err      error
 }
 
-func isAnswer(err error) bool { return err == nil || GetCode(err) == api.CodeEntityNotFound }
+// isAnswer reports whether the attempt has a read's result, which no other router would improve.
+func (r attemptResult) isAnswer() bool {
+	return (r.err == nil && !r.isBlank()) || GetCode(r.err) == api.CodeEntityNotFound
+}
+
+// isBlank reports whether the attempt has an answer with missing shards and no hits.
+// A router that is cut off from the storage nodes gives those faster than any other router answers.
+func (r attemptResult) isBlank() bool {
+	body := r.incoming.body
+	coverageIndex := bytes.LastIndex(body, []byte(`"degraded":`)) // A complete answer is not decoded twice.
+	if r.err != nil || coverageIndex < 0 || bytes.HasPrefix(body[coverageIndex:], []byte(`"degraded":false`)) {
+		return false
+	}
+	var answer struct {
+		api.Coverage
+		Hits []struct{} `json:"hits"`
+	}
+	return json.Unmarshal(body, &answer) == nil && len(answer.Hits) == 0 && len(answer.MissingShards) > 0
+}
+
+// replaces reports whether the attempt is a better result than an earlier one that is no answer.
+func (r attemptResult) replaces(earlier attemptResult) bool {
+	return r.err == nil || (earlier.err != nil && !isRouterFailure(r.err))
+}
 
 // sendWithHedge makes the first attempt of a read. If its answer is overdue, it also sends the read to another router of
 // the nearest region, which it returns as hedgeTarget. The slower attempt is not cancelled, which would close its connection.
@@ -39,8 +64,8 @@ func (c *Client) sendWithHedge(ctx context.Context, target *router, outgoing req
 	}
 	hedgeTarget = c.routers.routers[index]
 	go runAttempt(hedgeTarget)
-	if result = <-results; !isAnswer(result.err) {
-		if second := <-results; !isRouterFailure(second.err) {
+	if result = <-results; !result.isAnswer() {
+		if second := <-results; second.replaces(result) {
 			result = second
 		}
 	}
@@ -48,12 +73,12 @@ func (c *Client) sendWithHedge(ctx context.Context, target *router, outgoing req
 }
 
 // recordRead tells the balancer how long an attempt took. One that its caller cancelled took at least that long.
-func (c *Client) recordRead(ctx context.Context, target *router, outgoing request, start time.Time, err error) {
-	now := time.Now()
+func (c *Client) recordRead(ctx context.Context, target *router, outgoing request, start time.Time, result attemptResult) {
+	now, err := time.Now(), result.err
 	latency := now.Sub(start)
 	isFailed := isRouterFailure(err) && ctx.Err() == nil
 	isRefused := GetCode(err) == api.CodeOverloaded || GetCode(err) == api.CodeShardMissing
-	if isFailed || isRefused {
+	if isFailed || isRefused || result.isBlank() {
 		latency = outgoing.readDeadline
 	}
 	c.routers.balancer.RecordRead(target.index, latency, outgoing.readDeadline, now)

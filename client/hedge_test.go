@@ -33,7 +33,7 @@ func TestOverdueReadIsAnsweredByAnotherRouter(t *testing.T) {
 }
 
 func TestFailedHedgeDoesNotReplaceTheAnswer(t *testing.T) {
-	for _, fail := range []http.HandlerFunc{respondWithError(api.CodeOverloaded), abortConnection} {
+	for _, fail := range []http.HandlerFunc{respondWithError(api.CodeOverloaded), abortConnection, respondWith(http.StatusOK, blankAnswer)} {
 		isReleased := make(chan struct{})
 		failAndRelease := func(writer http.ResponseWriter, request *http.Request) {
 			time.AfterFunc(20*time.Millisecond, func() { close(isReleased) })
@@ -66,5 +66,31 @@ func TestRefusingRouterAttractsNoReads(t *testing.T) {
 	}
 	if refusedCount == 0 || refusedCount > 20 {
 		t.Errorf("%d of 200 reads were refused, expected 1 to 20", refusedCount)
+	}
+}
+
+// blankAnswer is what a router that is cut off from every storage node returns at once.
+const blankAnswer = `{"hits": [], "degraded": true, "missing_shards": [0, 1]}`
+
+func TestCutOffRouterAttractsNoReads(t *testing.T) {
+	client, blankCount := newTestClient(t, Options{}, respondWith(http.StatusOK, blankAnswer), respondWith(http.StatusOK, completeAnswer)), 0
+	for range 200 {
+		if _, err := client.Query(t.Context(), api.QueryRequest{DeadlineMS: 60_000}); err != nil {
+			blankCount++
+		}
+	}
+	if blankCount == 0 || blankCount > 20 {
+		t.Errorf("%d of 200 answers were blank, expected 1 to 20", blankCount)
+	}
+}
+
+func TestBlankAnswerIsNotReplacedByARefusal(t *testing.T) {
+	isReleased := make(chan struct{})
+	client := newTestClient(t, Options{ReadTimeoutMargin: time.Hour}, respondAfter(isReleased, respondWithError(api.CodeOverloaded)), func(writer http.ResponseWriter, request *http.Request) {
+		time.AfterFunc(20*time.Millisecond, func() { close(isReleased) })
+		respondWith(http.StatusOK, blankAnswer)(writer, request)
+	})
+	if answer, err := client.Query(t.Context(), api.QueryRequest{}); answer == nil {
+		t.Errorf("Query returned only %v, expected the degraded answer", err)
 	}
 }

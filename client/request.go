@@ -109,7 +109,7 @@ func (c *Client) send(ctx context.Context, target *router, outgoing request) (re
 	incoming, err := c.exchange(ctx, target.baseURL+outgoing.path, outgoing)
 	c.routers.balancer.EndRequest(target.index, incoming.status != 0, time.Now())
 	if outgoing.readDeadline > 0 {
-		c.recordRead(ctx, target, outgoing, start, err)
+		c.recordRead(ctx, target, outgoing, start, attemptResult{incoming, err})
 	}
 	if ctx.Err() == nil {
 		c.routers.recordResult(target, !isRouterFailure(err) && !incoming.isUnready)

@@ -14,6 +14,8 @@ import feeddb
 from feeddb._balancer import Balancer
 
 CASES_PATH = Path(__file__).resolve().parents[3] / "client" / "testdata" / "router_choice.json"
+# What a router that is cut off from every storage node returns at once.
+BLANK_ANSWER = {**COMPLETE_ANSWER, "degraded": True, "missing_shards": [0, 1]}
 
 
 class BalancerTest(unittest.TestCase):
@@ -77,7 +79,23 @@ class BalancerTest(unittest.TestCase):
     def test_read_on_an_open_connection_is_hedged(self) -> None:
         self.check_hedge_of_a_stalled_read(10)
 
+    def test_cut_off_router_attracts_no_reads(self) -> None:
+        urls = [self.start_router(lambda: (200, BLANK_ANSWER)), self.start_router(lambda: (200, COMPLETE_ANSWER))]
+        client, blank_count = self.enterContext(feeddb.Client(urls)), 0
+        for _ in range(200):
+            try:
+                client.query("videos", deadline_ms=60_000)
+            except feeddb.DegradedError:
+                blank_count += 1
+        self.assertIn(blank_count, range(1, 21))
+
     def test_refused_hedge_does_not_replace_the_answer(self) -> None:
+        self.check_failed_hedge(429, create_error("overloaded"))
+
+    def test_blank_hedge_does_not_replace_the_answer(self) -> None:
+        self.check_failed_hedge(200, BLANK_ANSWER)
+
+    def check_failed_hedge(self, status: int, body: object) -> None:
         is_refused = threading.Event()
 
         def answer_late() -> tuple[int, object]:
@@ -86,7 +104,7 @@ class BalancerTest(unittest.TestCase):
 
         def refuse_read() -> tuple[int, object]:
             threading.Timer(0.02, is_refused.set).start()
-            return 429, create_error("overloaded")
+            return status, body
 
         urls = [self.start_router(answer_late), self.start_router(refuse_read)]
         with feeddb.Client(urls, read_timeout_margin_s=3600) as client:

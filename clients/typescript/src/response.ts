@@ -33,6 +33,7 @@ export interface WriteFailure {
 interface Body extends Partial<Coverage> {
   error?: { code: ErrorCode; message: string };
   acknowledged?: number;
+  hits?: unknown[];
   token?: string;
   failures?: WriteFailure[];
   hidden?: HiddenOp[];
@@ -109,7 +110,17 @@ export class Response {
 
   /** Reports whether it is a read's result, which no other router would improve. */
   isAnswer(): boolean {
-    return !this.error || this.code === "entity_not_found";
+    return (!this.error && !this.isBlank()) || this.code === "entity_not_found";
+  }
+
+  /** Reports whether shards are missing and there is no hit. A router that is cut off answers so at once. */
+  isBlank(): boolean {
+    return !this.error && Boolean(this.body.missing_shards?.length) && !this.body.hits?.length;
+  }
+
+  /** Reports whether it is a better result of a read than an earlier one that is no answer. */
+  replaces(earlier: Response): boolean {
+    return !this.error || (earlier.error !== undefined && !this.isRouterFailure());
   }
 
   /** Reports whether the status shows that nothing was applied. */

@@ -87,7 +87,7 @@ export class Transport {
     const attempts = [first, this.send(hedgeTarget, request)];
     const faster = await Promise.race(attempts);
     if (faster.isAnswer()) return faster;
-    return (await Promise.all(attempts)).find((response) => response !== faster && !response.isRouterFailure()) ?? faster;
+    return (await Promise.all(attempts)).find((response) => response !== faster && response.replaces(faster)) ?? faster;
   }
 
   /** Makes one attempt, and records whether router was available, and how fast. */
@@ -103,7 +103,8 @@ export class Transport {
     }
     if (request.readDeadlineMs) {
       const isFailed = response.isRouterFailure() && !request.signal?.aborted;
-      const isUnserved = isFailed || response.code === "overloaded" || response.code === "shard_missing";
+      const isRefused = response.code === "overloaded" || response.code === "shard_missing";
+      const isUnserved = isFailed || isRefused || response.isBlank();
       router.recordRead(isUnserved ? request.readDeadlineMs : performance.now() - startMs, request.readDeadlineMs, performance.now());
     }
     if (!request.signal?.aborted) router.recordResult(!response.isRouterFailure() && response.getHeader("feeddb-ready") !== "false");

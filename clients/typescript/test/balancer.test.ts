@@ -46,3 +46,13 @@ test("a refusing router attracts no reads", async (t) => {
   for (let count = 0; count < 200; count++) await client.query({ collection: "videos", deadline_ms: 60_000 }).catch(() => undefined);
   assert.ok(refusing.requests.length > 0 && refusing.requests.length <= 20, `${refusing.requests.length} of 200 reads were refused`);
 });
+
+/** What a router that is cut off from every storage node returns at once. */
+const BLANK_ANSWER = { ...COMPLETE_ANSWER, hits: [], degraded: true, missing_shards: [0, 1] };
+
+test("a router that is cut off attracts no reads", async (t) => {
+  const [cutOff, working] = [await startRouter(t, [200, BLANK_ANSWER]), await startRouter(t, [200, COMPLETE_ANSWER])];
+  const client = new Client({ urls: [cutOff.url, working.url] });
+  for (let count = 0; count < 200; count++) await client.query({ collection: "videos", deadline_ms: 60_000 }).catch(() => undefined);
+  assert.ok(cutOff.requests.length > 0 && cutOff.requests.length <= 20, `${cutOff.requests.length} of 200 answers were blank`);
+});

@@ -137,7 +137,7 @@ class Transport:
         attempted.append(self._routers[index])
         _receive_in_background(partial(self._finish_attempt, begin_read(attempted[-1])), results)
         response = results.get()
-        if not response.is_answer() and not (second := results.get()).is_router_failure():
+        if not response.is_answer() and (second := results.get()).replaces(response):
             return second
         return response
 
