@@ -29,16 +29,25 @@ type savedHeader struct {
 	SeriesID uint64 `json:"series_id"`
 }
 
-// getBuildID hashes the executable. Open calls it first, because an upgrade may later replace the file.
+// openExecutable prefers the link of Linux, which leads to the running executable even after an upgrade has replaced its file.
+func openExecutable() (*os.File, error) {
+	if file, err := os.Open("/proc/self/exe"); err == nil {
+		return file, nil
+	}
+	path, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	return os.Open(path)
+}
+
+// getBuildID hashes the executable. Open calls it first, because on other systems an upgrade may later replace the file.
 var getBuildID = sync.OnceValue(func() string {
 	var hash xxh3.Hasher
-	path, err := os.Executable()
+	file, err := openExecutable()
 	if err == nil {
-		var file *os.File
-		if file, err = os.Open(path); err == nil {
-			_, err = io.Copy(&hash, file)
-			err = errors.Join(err, file.Close())
-		}
+		_, err = io.Copy(&hash, file)
+		err = errors.Join(err, file.Close())
 	}
 	if err != nil {
 		return "unknown " + rand.Text() // It matches no other process.
