@@ -2,6 +2,7 @@ package importer
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -41,6 +42,7 @@ func checkLimits(op *api.Op, fields map[string]api.Field) (err error) {
 		}
 		return length
 	}
+	setBytes := 0
 	for field, value := range op.Set {
 		switch text, _ := value.(string); fields[field].Type {
 		case "keyword":
@@ -55,8 +57,11 @@ func checkLimits(op *api.Op, fields map[string]api.Field) (err error) {
 			}
 		case "weights":
 			weights, _ := value.(api.Weights)
-			for key := range weights.Value {
-				checkLength(field, len(key), api.MaxKeywordBytes)
+			for key, number := range weights.Value {
+				setBytes += checkLength(field, len(key), api.MaxKeywordBytes) + storedWeightBytes
+				if math.Abs(number) > math.MaxInt64 { // splitWeights may make it an increment.
+					return api.Errorf(api.CodeLimitExceeded, "the field %q has the weight %g for the key %.80q; the limit in a row of this size is %g", field, number, key, float64(math.MaxInt64))
+				}
 			}
 		case "keywords":
 			elements, _ := value.([]string)
@@ -66,14 +71,13 @@ func checkLimits(op *api.Op, fields map[string]api.Field) (err error) {
 			}
 		}
 	}
-	setBytes := 0
 	for field, elements := range op.Add {
 		for _, element := range slices.Compact(slices.Sorted(slices.Values(elements))) {
 			setBytes += checkLength(field, len(element), api.MaxKeywordBytes) + 1
 		}
 	}
 	if setBytes > api.MaxEntitySetBytes {
-		return api.Errorf(api.CodeLimitExceeded, "the row's sets have at least %d bytes; the limit is %d", setBytes, api.MaxEntitySetBytes)
+		return api.Errorf(api.CodeLimitExceeded, "the row's sets and weights have at least %d bytes; the limit is %d", setBytes, api.MaxEntitySetBytes)
 	}
 	return err
 }

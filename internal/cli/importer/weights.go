@@ -13,6 +13,9 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
+// storedWeightBytes is the least size of a stored weight beside its key: a length and a float64.
+const storedWeightBytes = 1 + 8
+
 var errNotWeights = errors.New(`expected an object of numbers such as {"cats": 1.5}, or {"value": {"cats": 1.5}, "at": "2027-01-31T08:00:00Z"}`)
 
 // ParseWeightMap parses a JSON object of numbers. It refuses a null member, which would become 0.
