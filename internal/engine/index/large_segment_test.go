@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -224,7 +225,15 @@ func TestRareAlternativesEqualBruteForceAndReadFewRows(t *testing.T) {
 		return query.Condition{Operator: query.OperatorAny, Alternatives: slices.Collect(slices.Chunk(alternatives, 1))}
 	}
 	g.putEntity("undated", g.newValues(map[string]schema.Value{"views": schema.CounterValue(0)}))
-	for _, filter := range []query.Condition{undated, newAnyCondition(undated, oldest), newAnyCondition(oldest, g.newInCondition("creator", "k2999"))} {
+	extended := newTestSchema() // The segment has no column for its new field.
+	delete(extended.RankProfiles, "newest")
+	extended.Fields["embargo"] = api.Field{Type: "timestamp"}
+	g.setSchema(extended)
+	for _, filter := range []query.Condition{
+		undated, newAnyCondition(undated, oldest), newAnyCondition(oldest, g.newInCondition("creator", "k2999")),
+		newAnyCondition(oldest, g.newRangeCondition("embargo", 0, 1<<62)),
+		newAnyCondition(oldest, query.Condition{Operator: query.OperatorNotExists, Field: g.findField("embargo")}),
+	} {
 		plan := &query.Plan{Profile: *g.collection.FindProfile("top"), Filters: []query.Condition{filter}}
 		if len(g.checkSearch(plan, g.newScope(200))) == 0 {
 			t.Errorf("filter %+v has no hits, expected some", filter)

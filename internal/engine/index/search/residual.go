@@ -99,25 +99,29 @@ func (s *searcher) findListedCondition(plan *segmentPlan, conditions []condition
 		switch candidate := &conditions[index]; {
 		case candidate.operator == query.OperatorIn && candidate.field.HasTerms():
 			return candidate
-		case candidate.operator != query.OperatorNotIn && candidate.operator != query.OperatorExists && len(s.getBuckets(plan, candidate.field)) > 0:
+		case s.hasBuckets(plan, candidate):
 			listed = candidate
 		}
 	}
 	return listed
 }
 
-// getBuckets returns nil unless field is a number or a timestamp that the segment was built with.
-func (s *searcher) getBuckets(plan *segmentPlan, field *entity.Field) []segment.Bucket {
-	if field.Type != schema.TypeNumber && field.Type != schema.TypeTimestamp {
-		return nil
+// hasBuckets reports whether buckets hold every match of c. A segment that is older than the field has none, and no value.
+func (s *searcher) hasBuckets(plan *segmentPlan, c *condition) bool {
+	switch {
+	case c.field.Type != schema.TypeNumber && c.field.Type != schema.TypeTimestamp:
+		return false
+	case c.operator == query.OperatorNotExists:
+		return len(plan.segment.Buckets(s.layout.FindRangeColumn(c.field.ID))) > 0
+	default:
+		return c.operator == query.OperatorIn || c.operator == query.OperatorRange
 	}
-	return plan.segment.Buckets(s.layout.FindRangeColumn(field.ID))
 }
 
 // findBuckets iterates over the buckets that may hold a match of an In, Range or NotExists condition.
 func (s *searcher) findBuckets(plan *segmentPlan, listed *condition) iter.Seq[*segment.Bucket] {
 	return func(yield func(*segment.Bucket) bool) {
-		buckets := s.getBuckets(plan, listed.field)
+		buckets := plan.segment.Buckets(s.layout.FindRangeColumn(listed.field.ID))
 		s.timer.chargeTime(bucketsNanoseconds)
 		for index := range buckets {
 			if bucket := &buckets[index]; listed.mayMatchBucket(bucket) && !yield(bucket) {
