@@ -39,7 +39,8 @@ In the model of `TestSaturatedRouterStaysBusyBetweenBatches`, as a share of the 
 One pair of real routers side by side gave 5% more answers, under a generator that lacked cores itself.
 
 Scattered reads were still refused beside idle time. The replies of one batch wait for each other for several milliseconds, which counted against their target of 13 ms for half a second after each backlog.
-The router's wait now counts only in a tick in which the event loop has not run out of work.
+The router's wait now counts only in a tick in which the event loop has not run out of work. In three alternating pairs at the peak with 32 nodes, 88.2 and 85.0% of the answers were good,
+against 78.5 and 82.8% without that. In the third pair the host took 7 to 9 cores, and neither had a good answer. The routers still left a tenth of their cores idle, for which the cause was not found.
 
 ## Hedges
 

@@ -72,6 +72,14 @@ I expected that to lift the routers' limit of 2.0 cores. It did not: [admission]
 
 Independent loops, each with its own connections, were not built. The nodes' connections would still be shared, so most requests would cross threads twice. And a thread that waits for a core would delay all of its clients, where now it delays one task.
 
+Whether a router scales beyond four cores is open. One that was offered 8,500 queries/s for each core, with 3 nodes, gave the figures below, in one run of 4 s each. The host's steal rose with the cores, and so hides the answer.
+
+| Cores | Used | Good answers/s | Refusals/s | Cores that the host took from the machine |
+|---|---|---|---|---|
+| 2 | 1.9 | 6,300 | 10,600 | 1.1 |
+| 4 | 3.6 | 11,400 | 22,700 | 3.3 |
+| 6 | 4.9 | 12,100 | 39,000 | 5.3 |
+
 Builds of segments and heads take up to half of a router for 20 to 100 ms. Letting them sleep for 2 ms at each yield while all workers were behind (2694e854) did not help.
 Of 700 ticks, two routers side by side at 70% of one core had 21, 26 and 27 with a mean wait above 8 ms, against 13, 8 and 33 without it. Searches are slower until a build ends, which may take back the gain. It was removed.
 
