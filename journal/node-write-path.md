@@ -86,4 +86,13 @@ An execution trace of five nodes over 28 s found no step of a checkpoint over 15
 | | 30,000 | 88.8% | 1,174 | 103; 253 |
 | | 45,000 | 78.6% | 1,503 | 60; 153 |
 
-Its gate is missed at every rate. At 12,000 queries/s a node gets 1.8 calls in 9 ms, too few for a round, and the nodes use 11.7 of their 15 cores.
+Its gate was missed in each of those runs. At 12,000 queries/s a node gets 1.8 calls in 9 ms, too few for a round, and the nodes use 11.7 of their 15 cores.
+
+On a quiet host, with the top tiers loaded, one cluster then alternated three times between that and rounds from 1.2 calls, for 4 s each at 12,000 queries/s. All answers were good.
+
+| Variant | Storage cores | Good/s per core | Write p50 in region a, ms | p99 | p99 in the worst region |
+|---|---|---|---|---|---|
+| As it is | 10.4, 9.8, 9.5 | 826, 864, 874 | 21.4, 20.6, 19.9 | 33.2, 41.5, 28.2 | 43, 55, 38 |
+| Rounds from 1.2 calls | 8.7, 8.7, 8.8 | 927, 930, 924 | 26.7, 26.4, 26.8 | 32.8, 30.8, 41.8 | 43, 41, 49 |
+
+Each variant was within the write gate in one phase of three. Rounds save a core, but add 6 ms to every write and leave the gate 3 ms above the 90th percentile, so they were not kept.
