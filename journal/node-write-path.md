@@ -25,16 +25,16 @@ Three runs on 32 cores, at 40,000 queries/s with 32 nodes a region. The standard
 
 | Change | CPU saved on a node | Kept |
 |---|---|---|
-| One request for a commit | 0.7, 0.6, 0.4% | Yes |
+| One request for a commit | 0.7, 0.6, 0.4% | No |
 | Reusing the memory of messages and of relayable runs | 0.5, -0.1, 0.5% | Yes. The profile had promised 2% |
 | Building the updates of all top tiers together, so that the second finds the entities in the cache | 1.9, 2.2, 2.6% | Yes |
 | Huge pages for the heap and the text, as on routers | 2.5, 1.4, 2.5% | No. A node with one processor stands still during each collapse, and its writes' p99 has no room for that |
 
 ## One request for a commit
 
-A commit was a write and then a sync, [because gVisor ignores `RWF_DSYNC`](bugs/async-commit-is-not-synced.md). The flag is used again if the file system is ext4 or XFS and the kernel refuses an
-undefined flag, which one that ignores flags does not. Otherwise there are two requests, as before. A kernel trace of 200 appends on ext4 showed 200 calls of `ext4_sync_file` for the segment. It was not run under gVisor or on XFS.
-Besides the CPU, it removes one of the seven wakeups on the way of an `immediate` write.
+A commit is a write and then a sync, [because gVisor ignores `RWF_DSYNC`](bugs/async-commit-is-not-synced.md). Commit 83f6badf used the flag again if the file system was ext4 or XFS and the kernel refused an
+undefined flag. A kernel trace of 200 appends on ext4 showed 200 calls of `ext4_sync_file`, and an `immediate` write had one wakeup of seven less.
+It was removed: refusing one flag does not prove that a kernel honours another, and a wrong guess loses acknowledged writes for a gain of 0.6%. The figures below were taken with it.
 
 ## The latency of immediate writes
 

@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"runtime"
-	"slices"
 	"sync"
 	"syscall"
 	"unsafe"
@@ -30,7 +29,7 @@ func (f asyncFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, 
 	if err != nil || category != segmentCategory || runtime.GOMAXPROCS(0) > 1 || !setDirect(file, true) || getAsyncQueue() == nil {
 		return file, err
 	}
-	return &asyncSegment{File: file, queue: getAsyncQueue(), hasSyncedWrites: getAsyncQueue().honorsSyncFlag(file)}, nil
+	return asyncSegment{file, getAsyncQueue()}, nil
 }
 
 // asyncSegment is written only by WriteAt. A request that the kernel does not accept is repeated as the blocking call,
@@ -38,43 +37,27 @@ func (f asyncFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, 
 type asyncSegment struct {
 	vfs.File
 	queue *asyncQueue
-	// hasSyncedWrites is set if each write request also syncs its data, which saves a commit one request and one wakeup.
-	hasSyncedWrites bool
-	// The writes since the last SyncData.
-	writeCount, syncedWriteCount int
 }
 
-func (s *asyncSegment) WriteAt(data []byte, offset int64) (int, error) {
+func (s asyncSegment) WriteAt(data []byte, offset int64) (int, error) {
 	var pinner runtime.Pinner
 	pinner.Pin(unsafe.SliceData(data))
 	defer pinner.Unpin()
-	block := controlBlock{
+	size, err := s.queue.runRequest(controlBlock{
 		operation: operationWrite, descriptor: uint32(s.Fd()),
 		buffer: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(data)))), size: uint64(len(data)), offset: uint64(offset),
-	}
-	if s.hasSyncedWrites {
-		block.writeFlags = unix.RWF_DSYNC
-	}
-	s.writeCount++
-	size, err := s.queue.runRequest(block)
+	})
 	switch {
 	case errors.Is(err, errNotSubmitted):
 		return s.File.WriteAt(data, offset)
 	case err == nil && size < len(data):
 		return size, io.ErrShortWrite
-	case err == nil && s.hasSyncedWrites:
-		s.syncedWriteCount++
 	}
 	return size, err
 }
 
-// SyncData is a request of its own, unless it follows only writes that have synced their data.
-func (s *asyncSegment) SyncData() error {
-	isSynced := s.writeCount > 0 && s.syncedWriteCount == s.writeCount
-	s.writeCount, s.syncedWriteCount = 0, 0
-	if isSynced {
-		return nil
-	}
+// SyncData is a request of its own. RWF_DSYNC on the write would save a wakeup, but gVisor accepts that flag and ignores it.
+func (s asyncSegment) SyncData() error {
 	_, err := s.queue.runRequest(controlBlock{operation: operationSyncData, descriptor: uint32(s.Fd())})
 	if errors.Is(err, errNotSubmitted) {
 		return s.File.SyncData()
@@ -82,24 +65,11 @@ func (s *asyncSegment) SyncData() error {
 	return err
 }
 
-// honorsSyncFlag reports whether a write to file with RWF_DSYNC is known to be durable when it completes. That the kernel accepts the flag
-// proves nothing: gVisor accepts every flag and ignores it. So the kernel must refuse an undefined flag as Linux does,
-// and the file system must be ext4 or XFS, which implement the flag for direct I/O.
-func (q *asyncQueue) honorsSyncFlag(file vfs.File) bool {
-	var fileSystem unix.Statfs_t
-	if unix.Fstatfs(int(file.Fd()), &fileSystem) != nil || !slices.Contains([]int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC}, int64(fileSystem.Type)) {
-		return false
-	}
-	_, err := q.runRequest(controlBlock{operation: operationWrite, descriptor: uint32(file.Fd()), writeFlags: undefinedWriteFlag})
-	return errors.Is(err, errNotSubmitted) && errors.Is(err, unix.EOPNOTSUPP)
-}
-
 var errNotSubmitted = errors.New("the kernel did not accept the asynchronous request")
 
 // controlBlock is the kernel's struct iocb on a little-endian machine.
 type controlBlock struct {
-	_                       uint64
-	_, writeFlags           uint32
+	_, _                    uint64
 	operation, _            uint16
 	descriptor              uint32
 	buffer, size, offset, _ uint64
@@ -113,8 +83,6 @@ const (
 	operationWrite    = 1 // IOCB_CMD_PWRITE
 	operationSyncData = 3 // IOCB_CMD_FDSYNC
 	flagSignalEvent   = 1 // IOCB_FLAG_RESFD
-
-	undefinedWriteFlag = 1 << 30
 )
 
 // asyncQueue runs one request at a time, and waits for it in the runtime's poller.
@@ -170,7 +138,7 @@ func (q *asyncQueue) runRequest(block controlBlock) (int, error) {
 	case err != nil:
 		return 0, err
 	case !q.isSubmitted:
-		return 0, errors.Join(errNotSubmitted, q.errno)
+		return 0, errNotSubmitted
 	case q.errno != 0:
 		return 0, q.errno
 	case q.event.result < 0:

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/feeddb/feeddb/internal/base/assertion"
 )
@@ -29,7 +28,7 @@ func TestAsyncWritesKeepRecordsAndReportErrors(t *testing.T) {
 		_, err := log.Append(expected[index])
 		assertion.RequireNoError(t, err)
 	}
-	segment, isAsync := log.file.File.(*asyncSegment)
+	segment, isAsync := log.file.File.(asyncSegment)
 	if !isAsync {
 		t.Skip("needs a kernel with asynchronous I/O, and a temporary directory with direct I/O")
 	}
@@ -64,7 +63,7 @@ func TestEveryAsyncAppendIsSyncedByARequestOrABlockingCall(t *testing.T) {
 		countRecord := func(Location, []byte) error { recordCount++; return nil }
 		log, err := Open(options, countRecord)
 		assertion.RequireNoError(t, err)
-		segment, isAsync := log.file.File.(*asyncSegment)
+		segment, isAsync := log.file.File.(asyncSegment)
 		if !isAsync {
 			t.Skip("needs a kernel with asynchronous I/O, and a temporary directory with direct I/O")
 		}
@@ -79,7 +78,7 @@ func TestEveryAsyncAppendIsSyncedByARequestOrABlockingCall(t *testing.T) {
 			}
 			return errno
 		}
-		log.file.File = &asyncSegment{File: file, queue: queue}
+		log.file.File = asyncSegment{file, queue}
 		const appendCount = 5
 		for index := range appendCount {
 			_, err := log.Append(make([]byte, 3000))
@@ -95,50 +94,5 @@ func TestEveryAsyncAppendIsSyncedByARequestOrABlockingCall(t *testing.T) {
 		if recordCount != appendCount {
 			t.Errorf("refusing %v: recovered %d records, expected %d", refusedOperations, recordCount, appendCount)
 		}
-	}
-}
-
-func TestSyncFlagIsTrustedOnlyIfTheKernelChecksFlags(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	log, err := Open(Options{FS: WithAsyncWrites(vfs.Default), Directory: t.TempDir()}, nil)
-	assertion.RequireNoError(t, err)
-	defer log.Close()
-	segment, isAsync := log.file.File.(*asyncSegment)
-	if !isAsync || !segment.hasSyncedWrites {
-		t.Skip("needs Linux with asynchronous I/O, and a temporary directory on ext4 or XFS")
-	}
-	for name, submit := range map[string]func(uintptr, *controlBlock) syscall.Errno{
-		"ignores flags": func(context uintptr, block *controlBlock) syscall.Errno {
-			block.writeFlags = 0
-			return submitRequest(context, block)
-		},
-		"has no flags": func(uintptr, *controlBlock) syscall.Errno { return syscall.EINVAL },
-	} {
-		queue := newAsyncQueue()
-		queue.submitRequest = submit
-		if queue.honorsSyncFlag(segment.File) {
-			t.Errorf("a kernel that %s is trusted to sync writes, expected a separate sync request", name)
-		}
-	}
-
-	file, isRefusing := &syncCountingFile{File: segment.File}, false
-	var requests []controlBlock
-	segment.File, segment.queue = file, newAsyncQueue()
-	segment.queue.submitRequest = func(context uintptr, block *controlBlock) syscall.Errno {
-		if requests = append(requests, *block); isRefusing {
-			return syscall.EAGAIN
-		}
-		return submitRequest(context, block)
-	}
-	_, err = log.Append(make([]byte, 3000))
-	assertion.RequireNoError(t, err)
-	if len(requests) != 1 || requests[0].writeFlags != unix.RWF_DSYNC {
-		t.Errorf("an append made the requests %+v, expected one write with RWF_DSYNC", requests)
-	}
-	isRefusing = true
-	_, err = log.Append(make([]byte, 3000))
-	assertion.RequireNoError(t, err)
-	if file.syncCount != 1 {
-		t.Errorf("an append whose request was refused made %d blocking syncs, expected 1", file.syncCount)
 	}
 }
