@@ -47,6 +47,8 @@ type resource struct {
 	mergeBytes int64
 	// logBytes is the part of Used that the log and its packs take.
 	logBytes int64
+	// savedIndexBytes is the size of the saved indexes, which is no part of Used.
+	savedIndexBytes int64
 	// isInReserve is set if the file system has at most its reserve left.
 	isInReserve bool
 	// lacksSnapshotSpace is set if the file system has at most capacity.snapshotSpaceBytes left beside its reserve.
@@ -74,6 +76,12 @@ func (r *resource) updatePeak(previousBytes int64) {
 	} else if r.Used >= r.getDataLimit() {
 		r.peakBytes = previousBytes
 	}
+}
+
+// excludeSavedIndexes takes sizeBytes out of Used. The store deletes those files before the data needs their space,
+// but it checks only once a second, and no write may be refused for them meanwhile.
+func (r *resource) excludeSavedIndexes(sizeBytes int64) {
+	r.Used, r.savedIndexBytes = r.Used-sizeBytes, sizeBytes
 }
 
 // shortage says what a node cannot take. It is the body of methodShortage, as JSON.
@@ -163,14 +171,14 @@ func (c *capacity) listBlockedNodes() (nodes []shardmap.NodeID) {
 
 func (c *capacity) getMemory() *resource { return &(*c.resources.Load())[0] }
 
-// getDiskHeadroom returns the bytes that the disk can take before the node refuses a write or lacks the space for a snapshot.
+// getDiskHeadroom returns the bytes that the disk can take beside the saved indexes before it reaches a limit or lacks the space for a snapshot.
 func (c *capacity) getDiskHeadroom() int64 {
 	resources := c.resources.Load()
 	if resources == nil { // The log is still being replayed.
 		return math.MaxInt64 / 2
 	}
 	disk := &(*resources)[1]
-	return min(disk.getHeadroom(), disk.Usable-disk.Used-disk.mergeBytes-c.snapshotSpaceBytes.Load())
+	return min(disk.getHeadroom(), disk.Usable-disk.Used-disk.mergeBytes-c.snapshotSpaceBytes.Load()) - disk.savedIndexBytes
 }
 
 // reserveMemory reserves sizeBytes if they fit below the data limit together with temporaryBytes. Those are
@@ -195,7 +203,7 @@ func (n *Node) readDiskSpace() (totalBytes, freeBytes int64, isKnown bool) {
 func (n *Node) measureResources() []resource {
 	n.capacity.measurementMutex.Lock()
 	defer n.capacity.measurementMutex.Unlock()
-	reusableBytes, storeBytes := n.store.MeasureSpace()
+	reusableBytes, storeBytes, savedIndexBytes := n.store.MeasureSpace()
 	unlimited := resourceusage.Usage{Limit: math.MaxInt64, Usable: math.MaxInt64}
 	memory, disk := unlimited, unlimited
 	if n.options.ReadMemory != nil {
@@ -217,6 +225,7 @@ func (n *Node) measureResources() []resource {
 			isInReserve: isKnown && freeBytes == 0, lacksSnapshotSpace: isKnown && freeBytes <= n.capacity.snapshotSpaceBytes.Load(),
 		},
 	}
+	resources[1].excludeSavedIndexes(savedIndexBytes)
 	if previous := n.capacity.resources.Load(); previous != nil {
 		resources[0].updatePeak((*previous)[0].peakBytes)
 	}

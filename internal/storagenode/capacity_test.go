@@ -37,6 +37,25 @@ func TestOriginRefusesGrowthForAFullPeer(t *testing.T) {
 	}
 }
 
+func TestSavedIndexesCauseNoRefusal(t *testing.T) {
+	const savedIndexBytes = 30
+	for _, testCase := range []struct {
+		usedBytes, expectedHeadroom int64
+		expectedCode                api.Code
+	}{{70, 5, ""}, {80, -5, ""}, {95, -20, ""}, {110, -35, api.CodeDiskFull}} {
+		resources := []resource{
+			{Usage: resourceusage.Usage{Usable: 100}},
+			{Usage: resourceusage.Usage{Used: testCase.usedBytes, Usable: 100}, code: api.CodeDiskFull},
+		}
+		resources[1].excludeSavedIndexes(savedIndexBytes)
+		var measured capacity
+		measured.resources.Store(&resources)
+		if code, headroom := findShortage(resources).Code, measured.getDiskHeadroom(); code != testCase.expectedCode || headroom != testCase.expectedHeadroom {
+			t.Errorf("with %d bytes used, the code is %q and the store's headroom %d; expected %q and %d", testCase.usedBytes, code, headroom, testCase.expectedCode, testCase.expectedHeadroom)
+		}
+	}
+}
+
 // sizedFS reports a disk of 8 MiB, of which 1 MiB is the reserve.
 type sizedFS struct {
 	vfs.FS

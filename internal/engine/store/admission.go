@@ -255,17 +255,19 @@ func (r *reservations) releaseReference(entity crdt.SeededHash) {
 	}
 }
 
-// MeasureSpace returns the resident memory that new entities will reuse, and the size of the store's files.
-func (s *Store) MeasureSpace() (reusableBytes, diskBytes int64) {
+// MeasureSpace returns the resident memory that new entities will reuse, the size of the store's files, and the part of that
+// which the saved indexes take.
+func (s *Store) MeasureSpace() (reusableBytes, diskBytes, savedIndexBytes int64) {
 	if s.beginCall() != nil {
-		return 0, 0
+		return 0, 0, 0
 	}
 	defer s.endCall()
 	for _, collectionIndex := range s.listIndexes() {
 		reusable, scratch := collectionIndex.MeasureSpace()
 		reusableBytes, diskBytes = reusableBytes+int64(reusable), diskBytes+int64(scratch)
 	}
-	return reusableBytes, diskBytes + s.savedIndexes.measureDiskBytes() + int64(s.database.Metrics().DiskSpaceUsage())
+	savedIndexBytes = s.savedIndexes.measureDiskBytes()
+	return reusableBytes, diskBytes + savedIndexBytes + int64(s.database.Metrics().DiskSpaceUsage()), savedIndexBytes
 }
 
 // EstimateSchemaGrowth returns about the memory that the indexes would add for the next version of a collection.

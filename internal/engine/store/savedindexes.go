@@ -115,7 +115,7 @@ func (x *savedIndexes) getDiskHeadroom() int64 {
 	return math.MaxInt64 / 2 // The file system is in memory.
 }
 
-// crowdsOutData reports whether the files must go, so that they are never the reason for refusing a write.
+// crowdsOutData reports whether the files must go, so that the data can use their space.
 func (x *savedIndexes) crowdsOutData() bool {
 	return x.getDiskHeadroom() < x.measureDiskBytes()/headroomDivisor
 }

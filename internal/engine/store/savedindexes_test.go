@@ -410,9 +410,9 @@ func TestSavedIndexesCountAsDiskSpaceAndGiveWay(t *testing.T) {
 			assertion.RequireNoError(t, h.store.savedIndexes.maintain())
 			return h.store.savedIndexes.nextSaveAt.Load() != 0 && !h.store.savedIndexes.isSaving.Load()
 		})
-		_, diskBytes := h.store.MeasureSpace()
-		if sizeBytes = h.store.savedIndexes.measureDiskBytes(); diskBytes < sizeBytes {
-			t.Errorf("the store measures %d bytes, expected at least the %d of the saved indexes", diskBytes, sizeBytes)
+		_, diskBytes, savedIndexBytes := h.store.MeasureSpace()
+		if sizeBytes = h.store.savedIndexes.measureDiskBytes(); diskBytes < sizeBytes || savedIndexBytes != sizeBytes {
+			t.Errorf("the store measures %d bytes with %d of saved indexes, expected %d of those", diskBytes, savedIndexBytes, sizeBytes)
 		}
 		return sizeBytes
 	}
