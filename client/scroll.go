@@ -25,7 +25,9 @@ func (c *Client) ScrollPages(ctx context.Context, query api.QueryRequest) iter.S
 			if !yield(page, err) || page == nil {
 				return
 			}
-			if len(page.MissingShards) == 0 && (len(page.Hits) == 0 || len(page.Hits) < cmp.Or(query.Limit, api.DefaultLimit) && !mayBeShort) {
+			isShort := len(page.Hits) < cmp.Or(query.Limit, api.DefaultLimit)
+			isLast := len(page.Hits) == 0 || isShort && !mayBeShort
+			if isLast && len(page.MissingShards) == 0 {
 				return
 			}
 			if emptyPageCount++; len(page.Hits) > 0 {

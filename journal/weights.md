@@ -80,7 +80,7 @@ With its writes, a weighted feed there took 1.15 to 1.38 times the CPU of a stan
 Ignoring duplicates cut the lookup misses of the weighted phase from 15% (91 of 601) to 2% (10 of 521). Nothing was measured at the peak rate.
 
 One run of `weights-swipes` failed the gates `acknowledged`, `good_answers` and `late_answers` with `memory_full`, starting in its phase without weighted queries. Its answers were all correct.
-A node's `feeddb_memory_growth_limit_bytes` was 93 MB (88 GB in a passing run). Another test filled the shared machine's memory from about 15:56 to 16:02, which is the probable cause. The last ratios were measured close to that period: repeat them on the quiet machine.
+A node's `feeddb_memory_growth_limit_bytes` was 93 MB (88 GB in a passing run). A runaway test had filled the machine's memory, which is the probable cause. The last ratios were measured close to that period, and need repeating.
 
 Work without weights is within the noise. Medians of alternating runs on one core each, before and after:
 

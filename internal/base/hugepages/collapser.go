@@ -59,7 +59,8 @@ func listRanges(address uintptr) func(yield func(start uintptr, residentShare fl
 		}
 		for start := first; ; start += hugePageBytes {
 			share, isMapped := measureResidentShare(start)
-			if (!isMapped && start > address) || (isMapped && !yield(start, share)) {
+			isPastMapping := !isMapped && start > address
+			if isPastMapping || isMapped && !yield(start, share) {
 				return
 			}
 		}

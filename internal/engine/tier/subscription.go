@@ -118,7 +118,8 @@ func (s *subscription) advance(now time.Time, hasDueUpdate bool) error {
 	isDue = isDue || s.call != nil && s.hasRecoveredShard()
 	isAwaited := gate.isAwaited(s.lease)
 	s.pacer.observeWrites(isAwaited, now)
-	if s.call == nil || !(isDue || s.hasWork() || isAwaited) {
+	needsUpdate := func() bool { return isDue || s.hasWork() || isAwaited }
+	if s.call == nil || !needsUpdate() {
 		return nil
 	}
 	gate.beginUpdate(s.lease, s.collections, now.Add(s.holdTime+leaseMargin+clockMargin), now)

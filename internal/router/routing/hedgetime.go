@@ -68,7 +68,8 @@ func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 	default:
 		hedge.priority = priorityOverdue
 	}
-	s.hasStalledCall = s.hasStalledCall || isUnresponsive || (isOvertaken && !s.tracker.queueDelay.isCongested())
+	isStalled := isUnresponsive || isOvertaken && !s.tracker.queueDelay.isCongested()
+	s.hasStalledCall = s.hasStalledCall || isStalled
 	if !isOvertaken || overdue.Peer.breaker.getState(s.now) != BreakerClosed {
 		shards = s.assignShards(shards, hedge)
 	}

@@ -13,7 +13,8 @@ func (t *Tracker) ListAvoidedNodes(now time.Time) (avoided []shardmap.NodeID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isPreferred := func(peer *Peer) bool {
-		return peer.hasReplied() && !peer.isUnreachable && peer.serving == peer.assigned && peer.breaker.getState(now) == BreakerClosed && peer.history.divertedShare < 1
+		servesAllShards := peer.hasReplied() && !peer.isUnreachable && peer.serving == peer.assigned
+		return servesAllShards && peer.breaker.getState(now) == BreakerClosed && peer.history.divertedShare < 1
 	}
 	for _, replicas := range t.replicas {
 		for _, peer := range replicas {

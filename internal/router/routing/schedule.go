@@ -327,7 +327,9 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 	unsent := s.attempts[firstIndex:]
 	s.attempts = s.attempts[:firstIndex]
 	for index := range unsent {
-		if (s.isLookup && !unsent[index].Shards.Contains(s.ViewerShard)) || (how.defersHomeCalls && unsent[index].RoundTrip == 0) {
+		lacksViewer := s.isLookup && !unsent[index].Shards.Contains(s.ViewerShard)
+		isDeferred := how.defersHomeCalls && unsent[index].RoundTrip == 0
+		if lacksViewer || isDeferred {
 			continue
 		}
 		if how.purpose != PurposeHedge {

@@ -318,7 +318,9 @@ func (w *Write) findPinnedEntities(opIndexes []int, outcomes []*storageapi.Write
 	for position, failure := range outcomes {
 		op := &w.ops[opIndexes[position]]
 		if isPinned, hasFailed := pinned[op.Fingerprint]; !op.Commutes && (hasFailed || failure != nil) {
-			pinned[op.Fingerprint] = isPinned || failure == nil || (failure.Unknown && (!isBounded || mayReorder[op.Fingerprint]))
+			mayApplyOutOfOrder := !isBounded || mayReorder[op.Fingerprint]
+			pinsEntity := failure == nil || failure.Unknown && mayApplyOutOfOrder
+			pinned[op.Fingerprint] = isPinned || pinsEntity
 		}
 	}
 	return pinned

@@ -86,7 +86,8 @@ func (s *sender) appendFrame(outgoing *frame, due time.Duration) *batch {
 }
 
 func (s *sender) isLargeReply(outgoing *frame) bool {
-	return len(outgoing.body) > maxBatchSize && (outgoing.kind == kindReply || outgoing.kind.isPart()) && s.session.hello.class == ClassQuery
+	isReply := outgoing.kind == kindReply || outgoing.kind.isPart()
+	return len(outgoing.body) > maxBatchSize && isReply && s.session.hello.class == ClassQuery
 }
 
 // scheduleFrame returns the earliest write time that injected delays allow.

@@ -20,7 +20,8 @@ type summedBounds struct {
 
 func (s *searcher) prepareSummedBounds() {
 	m, bounds := &s.matcher, &s.summedBounds
-	bounds.isUsable = s.plan.SumsBoosts && len(m.Order) <= maxTabulatedSources && bits.OnesCount64(uint64(m.weightedMask)) == 1 && !s.plan.Caps.IsSet()
+	fitsTable := len(m.Order) <= maxTabulatedSources && bits.OnesCount64(uint64(m.weightedMask)) == 1
+	bounds.isUsable = s.plan.SumsBoosts && fitsTable && !s.plan.Caps.IsSet()
 	if !bounds.isUsable {
 		return
 	}
