@@ -96,8 +96,10 @@ func (a *Admission) Admit(socketDelay time.Duration) bool {
 	a.arrivalCount.Add(1)
 	a.recordRouterWait(socketDelay)
 	// A few overdue reads follow a pause of an idle router, and can still be answered. Many would time out behind each other.
-	inProgress := a.reads.inProgress.Load()
-	isTimely := socketDelay+time.Duration(inProgress*a.timePerWeight.Load()) <= readTarget || inProgress < minAdmissionLimit
+	// A saturated router refuses all of them: it completes a few reads so quickly that it would never clear its backlog.
+	inProgress, timePerWeight := a.reads.inProgress.Load(), a.timePerWeight.Load()
+	isExempt := inProgress < minAdmissionLimit && (timePerWeight == 0 || socketDelay <= readTarget)
+	isTimely := socketDelay+time.Duration(inProgress*timePerWeight) <= readTarget || isExempt
 	isTimely = isTimely || (socketDelay <= maxUsefulDelay && a.hasShortBacklog())
 	return (isTimely && a.reads.hasCapacity()) || a.isDisabled.Load()
 }

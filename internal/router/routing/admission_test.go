@@ -58,3 +58,21 @@ func TestLateTimersCountAsWaitForRouter(t *testing.T) {
 		t.Errorf("%v; expected a router whose batches leave %v late to be saturated", m.outcomes, m.timerDelay)
 	}
 }
+
+func TestSaturatedRouterRefusesOverdueReadsWithNoneInProgress(t *testing.T) {
+	const backlogDelay = time.Second
+	var admission Admission
+	admission.endTick(0, 32)
+	if !admission.Admit(backlogDelay) {
+		t.Error("the first read after a pause is refused, expected it to be admitted")
+	}
+	for range saturationTicks {
+		admission.Admit(backlogDelay)
+		admission.endTick(0, 32)
+	}
+	for socketDelay, expectedAdmitted := range map[time.Duration]bool{readTarget: true, readTarget + ms: false, backlogDelay: false} {
+		if isAdmitted := admission.Admit(socketDelay); isAdmitted != expectedAdmitted {
+			t.Errorf("socketDelay %v at a saturated router: isAdmitted = %t", socketDelay, isAdmitted)
+		}
+	}
+}
