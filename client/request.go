@@ -122,6 +122,9 @@ func (c *Client) send(ctx context.Context, target *router, outgoing request) (re
 
 func (c *Client) probeRouter(target *router) {
 	_, err := c.exchange(context.Background(), target.baseURL+"/readyz", request{method: http.MethodGet, timeout: probeInterval})
+	if err == nil {
+		c.routers.balancer.RecordReturn(target.index, time.Now())
+	}
 	c.routers.recordResult(target, err == nil)
 }
 

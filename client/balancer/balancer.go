@@ -131,6 +131,14 @@ func (b *Balancer) findFastest(candidates []int, now time.Time) (fastest int, lo
 	return fastest, lowestLatency
 }
 
+// RecordReturn follows the successful probe of a router that was unavailable. That router has no connections, and after a restart
+// its top tier is empty. So it gets maxPenalty, from which its share rises to the full one in about 6 s.
+func (b *Balancer) RecordReturn(index int, now time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.routers[index].penalty, b.routers[index].penalizedAt = maxPenalty, now
+}
+
 // BeginRequest must precede every attempt of any kind, and EndRequest must follow it.
 func (b *Balancer) BeginRequest(index int, now time.Time) {
 	b.mutex.Lock()

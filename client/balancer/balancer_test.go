@@ -149,3 +149,17 @@ func TestRouterWithNearMissesLosesNearlyAllReadsAndRegainsThem(t *testing.T) {
 		t.Errorf("router 0's shares were %.2f, expected at most 0.05 after 8 s, and 0.45 again after 35 s", shares)
 	}
 }
+
+func TestShareOfAReturnedRouterRisesGradually(t *testing.T) {
+	b := New(2)
+	b.RecordReturn(0, start)
+	var counts [7]int // Of router 0, in each second.
+	for step := range 1000 * len(counts) {
+		if b.SelectRouter([]int{0, 1}, start.Add(time.Duration(step)*time.Millisecond)) == 0 {
+			counts[step/1000]++
+		}
+	}
+	if counts[0] > 40 || !slices.IsSorted(counts[:]) || counts[6] != 500 {
+		t.Errorf("the router gets %v of 1,000 requests a second, expected a rise from at most 40 to 500", counts)
+	}
+}

@@ -19,6 +19,13 @@ BLANK_ANSWER = {**COMPLETE_ANSWER, "degraded": True, "missing_shards": [0, 1]}
 
 
 class BalancerTest(unittest.TestCase):
+    def test_share_of_a_returned_router_rises_gradually(self) -> None:
+        balancer = Balancer(2)
+        balancer.record_return(0, 0)
+        counts = Counter(step // 1000 for step in range(7000) if balancer.select_router([0, 1], step / 1000) == 0)
+        self.assertLessEqual(counts[0], 40)
+        self.assertEqual(counts[6], 500)
+
     def start_router(self, respond: Callable[[], tuple[int, object]]) -> str:
         class Handler(BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"

@@ -30,6 +30,12 @@ export class RouterLoad {
   #penalty = 0;
   #penalizedAtMs = -Infinity;
 
+  /** Gives a router that was unavailable a small share, which rises to the full one in about 6 s. */
+  recordReturn(nowMs: number): void {
+    this.#penalty = MAX_PENALTY;
+    this.#penalizedAtMs = nowMs;
+  }
+
   beginRequest(nowMs: number): void {
     if (this.#inFlightCount++ === 0) this.#silentSinceMs = nowMs;
   }

@@ -107,7 +107,9 @@ export class Transport {
       const isUnserved = isFailed || isRefused || response.isBlank();
       router.recordRead(isUnserved ? request.readDeadlineMs : performance.now() - startMs, request.readDeadlineMs, performance.now());
     }
+    const wasAvailable = router.isAvailable;
     if (!request.signal?.aborted) router.recordResult(!response.isRouterFailure() && response.getHeader("feeddb-ready") !== "false");
+    if (request.path === PROBE_PATH && router.isAvailable && !wasAvailable) router.recordReturn(performance.now());
     return response;
   }
 

@@ -56,3 +56,12 @@ test("a router that is cut off attracts no reads", async (t) => {
   for (let count = 0; count < 200; count++) await client.query({ collection: "videos", deadline_ms: 60_000 }).catch(() => undefined);
   assert.ok(cutOff.requests.length > 0 && cutOff.requests.length <= 20, `${cutOff.requests.length} of 200 answers were blank`);
 });
+
+test("the share of a returned router rises gradually", () => {
+  const [balancer, returned] = [new Balancer(), new RouterLoad()];
+  const routers = [returned, new RouterLoad()];
+  returned.recordReturn(0);
+  const isSelected = Array.from({ length: 7000 }, (_, nowMs) => balancer.selectRouter(routers, nowMs) === returned);
+  assert.ok(isSelected.slice(0, 1000).filter(Boolean).length <= 40);
+  assert.equal(isSelected.slice(6000).filter(Boolean).length, 500);
+});

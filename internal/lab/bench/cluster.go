@@ -116,7 +116,7 @@ func (c *Cluster) detectVisibilitySupport() error {
 // routerState is what all connections know about a router.
 type routerState struct {
 	address *net.TCPAddr
-	// isAvoided is set from a failed dial until /readyz succeeds, and isProbed while a goroutine asks for that.
+	// isAvoided is set from a failed dial, or the failure of a new socket, until /readyz succeeds, and isProbed while a goroutine asks for that.
 	isAvoided, isProbed atomic.Bool
 	// refusedAt is when a dial was last refused, and resumedAt when a scenario last ended a pause. Both may be nil.
 	refusedAt, resumedAt atomic.Pointer[time.Time]

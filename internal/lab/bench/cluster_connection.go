@@ -37,6 +37,8 @@ const (
 	attemptLifetime = time.Second
 	// failbackInterval is how often a connection to another router checks whether its own is ready again.
 	failbackInterval = time.Second
+	// maxAttemptCount allows a request its open socket, a new one to the same router, and one to another router.
+	maxAttemptCount = 3
 )
 
 // httpConnection is one HTTP/1.1 connection to a router. Like an application's client, it moves
@@ -55,9 +57,10 @@ type httpConnection struct {
 	header string
 	// refreshTime is when the socket's deadline is next extended, or a connection to another router is closed.
 	refreshTime time.Time
-	isFailover  bool
-	lostAt      time.Time // When a router last closed or reset the socket.
-	afterToken  []byte
+	// connectedEndpoint is the router at the other end of socket. It differs from endpoint after a failover.
+	connectedEndpoint int
+	lostAt            time.Time // When a router last closed or reset the socket.
+	afterToken        []byte
 	// clockOffset is the cluster's time minus this machine's, by the last response to a write.
 	clockOffset time.Duration
 	// connecting is the time that the last request spent on opening a socket, its TLS handshake included.
@@ -141,7 +144,7 @@ func (c *httpConnection) dialRouter(endpoint int) error {
 		config.ServerName = routerURL.Hostname()
 		socket = tls.Client(socket, config)
 	}
-	c.socket, c.isFailover = socket, endpoint != c.endpoint
+	c.socket, c.connectedEndpoint = socket, endpoint
 	c.header = " HTTP/1.1\r\nHost: " + routerURL.Host
 	if token := c.cluster.options.Token; token != "" {
 		c.header += "\r\nAuthorization: Bearer " + token
@@ -163,11 +166,13 @@ func (c *httpConnection) Close() {
 }
 
 // sendRequest leaves the response in c.response. Every request is idempotent, so one that fails
-// without a timeout is repeated once on a new socket.
+// without a timeout is repeated on a new socket. A router that is being killed still accepts sockets and then
+// resets them, so the failure of a new socket moves the request to another router.
 func (c *httpConnection) sendRequest(methodAndPath string, appendBody func([]byte) []byte) (err error) {
 	c.connecting = 0
 	defer func() { c.sendHedge = nil }()
-	for range 2 {
+	for range maxAttemptCount {
+		previousConnecting := c.connecting
 		err = c.attemptRequest(methodAndPath, appendBody)
 		if err == nil {
 			return nil
@@ -178,6 +183,9 @@ func (c *httpConnection) sendRequest(methodAndPath string, appendBody func([]byt
 			break
 		}
 		c.lostAt = time.Now()
+		if isNewSocket := c.connecting > previousConnecting; isNewSocket {
+			c.cluster.routers[c.connectedEndpoint].isAvoided.Store(true)
+		}
 	}
 	return err
 }
@@ -210,8 +218,12 @@ func (c *httpConnection) getSocketWait() time.Duration {
 	return convertFromMs(milliseconds)
 }
 
+func (c *httpConnection) mayFailBack() bool {
+	return c.connectedEndpoint != c.endpoint && c.cluster.isRouterReady(c.endpoint)
+}
+
 func (c *httpConnection) attemptRequest(methodAndPath string, appendBody func([]byte) []byte) error {
-	if c.socket != nil && time.Until(c.refreshTime) < 0 && (c.isFailover && c.cluster.isRouterReady(c.endpoint) || c.extendDeadline() != nil) {
+	if c.socket != nil && time.Until(c.refreshTime) < 0 && (c.mayFailBack() || c.extendDeadline() != nil) {
 		c.Close()
 	}
 	if c.socket == nil {

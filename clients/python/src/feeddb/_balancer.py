@@ -82,6 +82,12 @@ class Balancer:
     def _find_fastest(self, candidates: Sequence[int], now: float) -> tuple[float, int]:
         return min((self._routers[index].estimate_latency(now), index) for index in candidates)
 
+    def record_return(self, index: int, now: float) -> None:
+        """Give a router that was unavailable a small share, which rises to the full one in about 6 s."""
+        with self._lock:
+            router = self._routers[index]
+            router.penalty, router.penalized_at = MAX_PENALTY, now
+
     def begin_request(self, index: int, now: float) -> None:
         """Start an attempt of any kind. end_request must follow."""
         with self._lock:

@@ -235,6 +235,8 @@ class Transport:
             self._balancer.record_read(router.index, latency_s, attempt.read_deadline_s, now)
         is_available = not (response.is_router_failure() or response.is_unready)
         with self._lock:
+            if is_available and attempt.exchange.path == PROBE_PATH and router.next_probe is not None:
+                self._balancer.record_return(router.index, now)
             router.next_probe = None if is_available else now + PROBE_INTERVAL_S
             if attempt.exchange.path == PROBE_PATH or attempt.close_count != self._close_count:
                 connection.close()  # A probe, or the slower attempt of a read, can finish after close().
