@@ -133,6 +133,6 @@ That is the likely way in which the gate `own_writes` failed under overload, bes
 - **A feed that the top tier does not prove** makes two lookups and then calls every node. In the model, such feeds are nearly all remaining failures. Calling the nodes with the first lookup's lists would save a round trip, but the answer would be blank if the viewer's node then failed.
 - **The start of an overload.** A limit allows twice its use until replies show the queue, and 0.5% of the model's feeds time out meanwhile.
 - **Overload at full rate was not measured validly.** At 80,000 queries/s on 32 nodes, and 120,000 on 3, at most 2% of the answers were good, and most were still late in the following phase.
-  The load generator probably cannot send that many on this machine, but its delays were not recorded.
+  [overload-collapse.md](overload-collapse.md) has the causes.
 - **Packet loss** stalls about a tenth of the calls, which no budget of 5% covers. Writes have one connection to each node, and no lanes.
 - **A client's writer** still resends a failed op before its partition's next batch. A slow node no longer fails ops, but a shard without a writable replica holds up the others.
