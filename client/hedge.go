@@ -39,7 +39,7 @@ func (r attemptResult) replaces(earlier attemptResult) bool {
 	return r.err == nil || (earlier.err != nil && !isRouterFailure(r.err))
 }
 
-// sendWithHedge makes the first attempt of a read. If its answer is overdue, it also sends the read to another router of
+// sendWithHedge makes the first attempt of a read. If its answer is overdue or blank, it also sends the read to another router of
 // the nearest region, which it returns as hedgeTarget. The slower attempt is not cancelled, which would close its connection.
 func (c *Client) sendWithHedge(ctx context.Context, target *router, outgoing request) (result attemptResult, hedgeTarget *router) {
 	alternatives := c.routers.listHedgeTargets(target)
@@ -55,7 +55,10 @@ func (c *Client) sendWithHedge(ctx context.Context, target *router, outgoing req
 	go runAttempt(target)
 	select {
 	case result = <-results:
-		return result, nil
+		if !result.isBlank() {
+			return result, nil
+		}
+		results <- result
 	case <-time.After(c.routers.balancer.PlanHedge(alternatives, outgoing.readDeadline, time.Now())):
 	}
 	index, isAllowed := c.routers.balancer.SelectHedge(alternatives, time.Now())

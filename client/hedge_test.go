@@ -73,14 +73,18 @@ func TestRefusingRouterAttractsNoReads(t *testing.T) {
 const blankAnswer = `{"hits": [], "degraded": true, "missing_shards": [0, 1]}`
 
 func TestCutOffRouterAttractsNoReads(t *testing.T) {
-	client, blankCount := newTestClient(t, Options{}, respondWith(http.StatusOK, blankAnswer), respondWith(http.StatusOK, completeAnswer)), 0
-	for range 200 {
-		if _, err := client.Query(t.Context(), api.QueryRequest{DeadlineMS: 60_000}); err != nil {
-			blankCount++
+	var blankCount atomic.Int64
+	client := newTestClient(t, Options{}, func(writer http.ResponseWriter, request *http.Request) {
+		blankCount.Add(1)
+		respondWith(http.StatusOK, blankAnswer)(writer, request)
+	}, respondWith(http.StatusOK, completeAnswer))
+	for index := range 200 {
+		if _, err := client.Query(t.Context(), api.QueryRequest{DeadlineMS: 60_000}); err != nil && index == 0 {
+			t.Errorf("the first read returned %v, expected the answer to its hedge", err)
 		}
 	}
-	if blankCount == 0 || blankCount > 20 {
-		t.Errorf("%d of 200 answers were blank, expected 1 to 20", blankCount)
+	if count := blankCount.Load(); count == 0 || count > 20 {
+		t.Errorf("the cut-off router got %d of 200 reads, expected 1 to 20", count)
 	}
 }
 

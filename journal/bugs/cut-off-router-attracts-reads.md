@@ -14,7 +14,7 @@ So it looked like the fastest router. For the same reason it was the preferred t
 In all three clients, an answer with missing shards and no hits counts as a read that took its whole deadline, as a refusal does. It ends a hedged read only if the other attempt has no answer either.
 Answers that lack some shards and have hits are left alone: waiting for the other attempt would make them late.
 
-In the same setup 2% of the answers are now blank. That is the share by which a client finds that a router has recovered.
+That left 2% of the answers blank: the share by which a client finds that a router has recovered. So a blank answer that arrives before the time for a hedge is hedged at once, within the same budget of 4%.
 
 ## Tests
 

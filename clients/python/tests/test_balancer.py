@@ -87,14 +87,21 @@ class BalancerTest(unittest.TestCase):
         self.check_hedge_of_a_stalled_read(10)
 
     def test_cut_off_router_attracts_no_reads(self) -> None:
-        urls = [self.start_router(lambda: (200, BLANK_ANSWER)), self.start_router(lambda: (200, COMPLETE_ANSWER))]
-        client, blank_count = self.enterContext(feeddb.Client(urls)), 0
+        counts: Counter[str] = Counter()
+
+        def answer_blank() -> tuple[int, object]:
+            counts["blank"] += 1
+            return 200, BLANK_ANSWER
+
+        urls = [self.start_router(answer_blank), self.start_router(lambda: (200, COMPLETE_ANSWER))]
+        client = self.enterContext(feeddb.Client(urls))
         for _ in range(200):
             try:
                 client.query("videos", deadline_ms=60_000)
             except feeddb.DegradedError:
-                blank_count += 1
-        self.assertIn(blank_count, range(1, 21))
+                counts["unhedged"] += 1
+        self.assertIn(counts["blank"], range(1, 21))
+        self.assertLess(counts["unhedged"], counts["blank"] - 1)  # The first read has a new connection.
 
     def test_refused_hedge_does_not_replace_the_answer(self) -> None:
         self.check_failed_hedge(429, create_error("overloaded"))

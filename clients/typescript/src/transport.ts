@@ -68,7 +68,7 @@ export class Transport {
     return response;
   }
 
-  /** Sends a read to router and, if its answer is overdue, to another one, which it adds to attempted. The slower attempt keeps its connection. */
+  /** Sends a read to router and, if its answer is overdue or blank, to another one, which it adds to attempted. The slower attempt keeps its connection. */
   async #sendWithHedge(router: Router, request: Request, deadlineMs: number, attempted: Router[]): Promise<Response> {
     const [first, alternatives] = [this.send(router, request), this.routers.listHedgeTargets(router)];
     if (alternatives.length === 0) return first;
@@ -81,7 +81,7 @@ export class Transport {
         timer.stop();
       });
     });
-    const hedgeTarget = early ? undefined : this.routers.balancer.selectHedge(alternatives, performance.now());
+    const hedgeTarget = early && !early.isBlank() ? undefined : this.routers.balancer.selectHedge(alternatives, performance.now());
     if (!hedgeTarget) return first;
     attempted.push(hedgeTarget);
     const attempts = [first, this.send(hedgeTarget, request)];

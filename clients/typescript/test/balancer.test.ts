@@ -53,6 +53,8 @@ const BLANK_ANSWER = { ...COMPLETE_ANSWER, hits: [], degraded: true, missing_sha
 test("a router that is cut off attracts no reads", async (t) => {
   const [cutOff, working] = [await startRouter(t, [200, BLANK_ANSWER]), await startRouter(t, [200, COMPLETE_ANSWER])];
   const client = new Client({ urls: [cutOff.url, working.url] });
+  await client.query({ collection: "videos", deadline_ms: 60_000 }); // Its blank answer is hedged.
+  assert.deepEqual([cutOff.requests.length, working.requests.length], [1, 1]);
   for (let count = 0; count < 200; count++) await client.query({ collection: "videos", deadline_ms: 60_000 }).catch(() => undefined);
   assert.ok(cutOff.requests.length > 0 && cutOff.requests.length <= 20, `${cutOff.requests.length} of 200 answers were blank`);
 });

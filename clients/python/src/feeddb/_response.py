@@ -52,19 +52,19 @@ class Response:
 
     def is_answer(self) -> bool:
         """Report whether it is a read's result, which no other router would improve."""
-        return (self.error is None and not self._is_blank()) or self._has_code("entity_not_found")
+        return (self.error is None and not self.is_blank()) or self._has_code("entity_not_found")
 
     def replaces(self, earlier: "Response") -> bool:
         """Report whether it is a better result of a read than an earlier one that is no answer."""
         return self.error is None or (earlier.error is not None and not self.is_router_failure())
 
-    def _is_blank(self) -> bool:
+    def is_blank(self) -> bool:
         """Report whether shards are missing and there is no hit. A router that is cut off answers so at once."""
         return self.error is None and bool(self.body.get("missing_shards")) and not self.body.get("hits")
 
     def is_unserved_read(self) -> bool:
         """Report whether the router failed or refused a valid read, or gave a blank answer."""
-        return self.is_router_failure() or self._is_blank() or self._has_code("overloaded", "shard_missing")
+        return self.is_router_failure() or self.is_blank() or self._has_code("overloaded", "shard_missing")
 
     def _has_code(self, *codes: str) -> bool:
         return isinstance(self.error, ApiError) and self.error.code in codes

@@ -115,7 +115,7 @@ class Transport:
         return self._fail_over(lambda router: self._finish_attempt(begin_read(router)), attempted, response)
 
     def _send_with_hedge(self, begin_read: Callable[[Router], _Attempt], attempted: list[Router]) -> Response:
-        """Send a read to attempted[0] and, if its answer is overdue, to a router that is added to attempted."""
+        """Send a read to attempted[0] and, if its answer is overdue or blank, to a router that it adds to attempted."""
         first = begin_read(attempted[0])
         alternatives = [router.index for router in self._routers if router not in attempted and not router.get_rank()]
         if not alternatives:
@@ -126,12 +126,16 @@ class Transport:
         except BaseException:
             self._balancer.end_request(first.router.index, False, time.monotonic())
             raise
-        if has_input:
-            return self._finish_attempt(first)
         results: SimpleQueue[Response] = SimpleQueue()
-        _receive_in_background(partial(self._finish_attempt, first), results)
+        if has_input:
+            results.put(self._finish_attempt(first))
+        else:
+            _receive_in_background(partial(self._finish_attempt, first), results)
         with suppress(Empty):
-            return results.get(timeout=max(0, first.start + delay_s - time.monotonic()))
+            response = results.get(timeout=max(0, first.start + delay_s - time.monotonic()))
+            if not response.is_blank():
+                return response
+            results.put(response)
         if (index := self._balancer.select_hedge(alternatives, time.monotonic())) is None:
             return results.get()
         attempted.append(self._routers[index])
