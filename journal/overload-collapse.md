@@ -46,3 +46,4 @@ The last run's late answers mostly waited in routers' sockets, on a busier machi
 - **With two routers a region, the survivor gets twice its load.** At 28,000 queries/s that is the load of a router at 56,000, where about a fifth of the answers are not good. That alone could explain the outage's 95.5%. Clients send no overflow to another region.
 - **The return of a paused node** was not traced. In one run with 10 nodes a region, 97.4% were good in the outage and 99.1% at the return, with timeouts as the most frequent cause. The seven cores were too few for that cluster.
 - The gradual return is tested in each language's balancer and in the load generator, but not through a client's probe.
+- **`restart-routers` fails its gates on the seven cores, before and after.** In one run each at 4,000 queries/s, recovery took 3.4 and 3.2 s against a limit of 2 s, and 7 and 20 feeds were blank. That was not traced.
