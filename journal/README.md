@@ -86,6 +86,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [What counts as overload](admission-signals.md)
 - [Answers on slow machines](slow-machines.md)
 - [How clients choose a router](router-choice.md)
+- [Routers that collapse under overload](overload-collapse.md)
 - [Tracing late and degraded answers](late-answers.md)
 - [Threads, wakeups and the router's event loop](event-loop.md)
 - [The cost of a call between nodes](transport.md)

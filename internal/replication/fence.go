@@ -109,8 +109,9 @@ func (m *Machine) deferService(replica *replica) bool {
 }
 
 // hasAppliedTargets is advanceBarrier without its exceptions for a member that is silent or has left.
+// An origin that has restarted since the write may lack it, so its positions count only once it has synchronized.
 func (m *Machine) hasAppliedTargets(barrier *barrier) bool {
-	if barrier == nil {
+	if barrier == nil || !barrier.hasTargets && !barrier.link.isMemberSynchronized() {
 		return false
 	}
 	m.advanceBarrier(barrier, false)

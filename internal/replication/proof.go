@@ -47,6 +47,16 @@ func (r *replica) getSynchronizedPairs() (mask uint64) {
 	return mask
 }
 
+// isMemberSynchronized reports whether the member's process has said that it holds all that its pairs have acknowledged.
+func (l *link) isMemberSynchronized() bool {
+	for index, state := range l.replica.pairs {
+		if state.pair.Contains(l.member) && l.status.synchronizedPairs&(1<<index) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // configurePairs follows the layout. A pair that appears after the map was confirmed has
 // acknowledged nothing through an earlier incarnation, so the replica is synchronized for it at once.
 // Coverage starts again: a sealed pair's entries may have reached the other pairs after it was measured.
