@@ -3,7 +3,46 @@
 **This is not at full size.** These runs are on one machine, where [full-size.md](full-size.md) has 2 billion on 216.
 [docs/benchmark.md](../docs/benchmark.md#where-the-time-goes) explains the tables that `feeddb bench` prints.
 
-## At the peak, after the work on 0.4.0
+## At the peak, with frames of queries
+
+One run of `feeddb bench --items 10000000 --rate 60000 --warmup 10s --duration 60s` at `9abd6416`, with 32 storage nodes a region and TLS. The hypervisor took 0.14 cores.
+**89.1% of the answers were good, 8.2% were refused, 2.5% were incomplete, and 707 were late.** The servers used 20.0 cores, against a limit of about 6 (0.1 ms a query, by [roofline.md](roofline.md)).
+Three runs on another machine gave 75 to 82%.
+
+The last two columns are one run of `slow-machines` at the same commit: 30 s at 12,000 queries/s with 1 million items. It passed every gate, with 99.97% good on 8.4 server cores.
+
+| Step, in ms | Limit | Median | Slowest 1% | Slow machines: median | Slowest 1% |
+|---|---|---|---|---|---|
+| Feed: in the load generator | 0 | 1.0 | 3.7 | 0.8 | 1.5 |
+| In the router's socket | 0 | 2.7 | 25 | 0.5 | 7.8 |
+| Waiting for its batch | 0 | 3.2 | 16 | 4.0 | 9.2 |
+| Its call in transit | 0.8 | 2.3 | 14 | 2.9 | 11 |
+| The viewer's lookup on its node | 0 | 1.5 | 17 | 0.8 | 13 |
+| After the last reply | 0.1 | 1.8 | 28 | 0.3 | 11 |
+| In all, of 4,461 and 2,348 traced | 0.9 | 18.4 | 47 | 10.5 | 27 |
+| Scattered search, of 622 and 411: until half of the replies | 0.8 | 4.3 | 19 | 3.9 | 8.6 |
+| Until 90% of them | 0.8 | 7.3 | 29 | 6.4 | 14 |
+| Until the last | 0.8 | **15.7** | **48** | 14.5 | 37 |
+| Write: a node's part | 12.4 | 27 | **339** | 21 | 63 |
+| Its log commit | 0.4 | 1.5 | 30 | 0.6 | 8.2 |
+| `immediate` in region a, in all | 13.3 | 28 | 391 | 21 | 48 |
+| `eventual` in region a, in all | 13.3 | 152 | 655 | 102 | 140 |
+
+| Cores at the peak; with slow machines | Computing | System calls | Waiting in a run queue |
+|---|---|---|---|
+| 6 routers | 6.9; 2.0 | 2.0; 0.9 | 1.2; 0.4 |
+| 96 storage nodes | 9.0; 3.7 | 2.2; 1.8 | 32.4; 10.2 |
+| Load generator | 2.9; 0.8 | 1.2; 0.5 | 0.6; 0.5 |
+
+At the peak the machine had 7.4 cores idle and 0.5 waiting for the disk, and sent 257,000 packets a second. The last reply of a search was slow on its node in 337 cases of 622, slow in transit in 162, and never came in 123.
+Five nodes sent 31% of the last replies. They used 0.14 to 0.17 cores and waited 0.49 to 0.67 s a second for one, where the mean node used 0.12 and waited 0.34. With slow machines, five nodes sent 40%.
+Ten of 85,146 hides and follows were absent from the next feed at the peak. Those that were traced in smaller runs had all read from another region; these were not traced.
+
+**What stands in the way.** The limit has moved from the routers' sockets to the tail of the storage nodes. Routers take 147 us for an offered query, and use 8.8 of their 12 cores.
+The 96 nodes use 11.2 of their 15, and each is pinned to one core with five or six others, so the busiest cores are presumably full while others idle. Their nodes then time out searches and delay writes by hundreds of milliseconds.
+Two thirds of the searches still call every node, which is 3.5 of a query's 4.7 calls. Not yet tried: placing nodes on cores by their load, and giving them the routers' spare cores without sharing any.
+
+## At the peak, before that
 
 One run of `feeddb bench --items 10000000 --rate 60000 --warmup 10s --duration 60s` at `196a6b2`, with 32 storage nodes a region and TLS. The hypervisor took 0.5 cores.
 **47.9% of the answers were good, 50% were refused, and 2.9% were late.** The servers used 22.8 cores, against a limit of about 6 (0.1 ms a query, by [roofline.md](roofline.md)).
@@ -34,7 +73,7 @@ Three runs of 20 s on another machine gave 68 to 80%. Whether the machine or the
 The machine had 3.7 cores idle and 0.2 waiting for the disk, and sent 256,000 packets a second. Of 105,602 late answers, 90,067 were late in a router's socket, 12,611 in the generator and 2,414 in a router.
 The last reply of a search was slow on its node in 17 of 23 cases, and no node stood out. Six of 50,855 hides and follows were absent from the next feed, presumably because a hedge or the write had left the region; they were not traced.
 
-**What stands in the way.** A feed spends four fifths of its time waiting for its router, which takes about 260 us for a query and its ops ([read-path-cpu.md](read-path-cpu.md)).
+**What stood in the way.** A feed spent four fifths of its time waiting for its router, which took about 260 us for a query and its ops ([read-path-cpu.md](read-path-cpu.md)).
 The peak therefore needs over 15 router cores, beside 10 to 12 for storage and 4.5 for the generator, which is the whole machine. Each has to get less to do: the target of 20 server cores needs routers at about 170 us.
 Storage nodes wait for a core five times as long as they run, and an `immediate` write passes seven such waits, which is why it misses its gate first.
 
