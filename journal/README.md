@@ -109,6 +109,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Soak test of reclamation](soak.md)
 - [Performance of 0.1.0](performance-0.1.0.md)
 - [Performance of 0.2.0 and 0.3.0](performance-0.3.0.md)
+- [Earlier figures of 0.4.0](performance-0.4.0.md)
 
 ## Checks
 
