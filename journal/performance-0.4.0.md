@@ -55,3 +55,20 @@ Only `196a6b2` also gets the scenario's jitter on its links.
 |---|---|---|---|---|
 | `196a6b2` | 88.7 | 9.6 | 1,245 | 91; 196 |
 | 0.3.0 | 84.6 | 10.8 | 5,548 | 129; 163 |
+
+## A node with 62 million items, at `196a6b2`
+
+One run of `feeddb bench --dense --viewers 10000 --sweep --scenario for-you,for-you-topics,unproven-search --rate 1500 --warmup 12s --duration 10s`.
+Each node has 3 cores and gets 500 queries/s, without writes. An item takes 260 bytes of memory with one rank profile, and 340 with two.
+
+| Query | Good % | p99 ms | CPU on the node, with its wakeups |
+|---|---|---|---|
+| A search that the top tier cannot prove | 100 | 3.8 | 0.29 ms |
+| A For You page | 100 | 9.1 | 1.2 ms |
+| The same with ten summed topic boosts | **47.6**, and 0.5 blank | 50 | 6.9 ms, under overload |
+
+## Personalised pages on three cores
+
+The [scenario](../docs/benchmark.md) `personalised` has 40 weights, a rerank of 200 with spacing, and two explored hits. With a million items and three nodes a region, all on three shared cores at 1,500 queries a second,
+a page took 1.05 to 1.37 times the servers' CPU of a standard feed in five runs. In the quietest that was 572 µs against 417. Expect a higher ratio on a busy cluster, where a feed costs less.
+In four runs one call answered 98.2% to 100% of the pages, and 95.5% to 100% under the standard writes. On an overloaded machine it was 84% and 67%.
