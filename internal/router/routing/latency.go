@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
 // A node that is often paused, or always behind, would use up the hedge budget. So the router keeps each node's recent delays,
@@ -24,6 +26,9 @@ const (
 	lastingQueueDelay = 10 * time.Millisecond
 	// A node has a long tail if over longTailShare of its calls take over minSilence longer than the region's median.
 	longTailShare = 0.02
+	// A reply may take transferTimePerByte for each byte beyond usualReplyBytes.
+	usualReplyBytes     = 64 << 10
+	transferTimePerByte = 50 * time.Nanosecond
 )
 
 // delayTotals holds weighted sums over calls.
@@ -47,6 +52,15 @@ func (h *delayHistory) recordCall(delay, medianDelay time.Duration) {
 	if delay > medianDelay+minSilence {
 		h.tick.lateWeight++
 	}
+}
+
+// estimateTransferTime returns the part of a reply's delay that any replica would have had, and that is no evidence against its node.
+func estimateTransferTime(reply *storageapi.QueryReply) time.Duration {
+	sizeBytes := len(reply.Hits.Data) + len(reply.Drawn.Hits.Data)
+	for _, list := range reply.ViewerLists {
+		sizeBytes += len(list)
+	}
+	return time.Duration(max(sizeBytes-usualReplyBytes, 0)) * transferTimePerByte
 }
 
 func (h *delayHistory) endTick() {

@@ -306,7 +306,7 @@ func (t *Tracker) recordReply(call *Call, reply *storageapi.QueryReply, now time
 	if reply.Refusal == storageapi.RefusalOverloaded {
 		call.Peer.history.recordCall(api.DefaultDeadline, t.queueDelay.median)
 	} else {
-		call.Peer.history.recordCall(delay, t.queueDelay.median)
+		call.Peer.history.recordCall(delay-estimateTransferTime(reply), t.queueDelay.median)
 	}
 	if isHome {
 		call.Peer.meanDelay += (delay - call.Peer.meanDelay) / 16
