@@ -31,7 +31,7 @@ type topTier struct {
 	router       *Router
 	startedAt    time.Time
 	uptime       *uptime.Clock
-	largeUpdates *concurrency.Throttle
+	largeUpdates *concurrency.ThrottledQueue
 
 	mutex         sync.Mutex    // Guards the fields below.
 	shardMap      *shardmap.Map // From which the sources were last selected.
@@ -42,7 +42,7 @@ type topTier struct {
 func newTopTier(r *Router, shardCount int) *topTier {
 	return &topTier{
 		Copy:   tier.NewCopy(tier.CopyOptions{ShardCount: shardCount, SizeBytes: r.TopTierBytes, ScratchDirectory: r.ScratchDirectory}),
-		router: r, startedAt: time.Now(), uptime: uptime.Start(), largeUpdates: concurrency.NewThrottle(),
+		router: r, startedAt: time.Now(), uptime: uptime.Start(), largeUpdates: concurrency.NewThrottledQueue(),
 		subscriptions: map[routing.TierSource]*tierSubscription{},
 	}
 }

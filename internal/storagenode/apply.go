@@ -19,14 +19,10 @@ const (
 	bytesPerWorker = 96 << 10
 	// sliceLength is the number of entries in one call of Apply. Throttled work yields between slices.
 	sliceLength = 256
-	// minPackSlice is the work on packs that is worth a yield.
-	minPackSlice = 250 * time.Microsecond
-	// A yield of over minSaturatedYield shows that queries occupy every processor. The worker then runs for as long without
+	// A yield of over minSaturatedYield shows that queries occupy every processor. A worker with credit then runs for as long without
 	// yielding, up to maxUnyieldedTime, because one slice for each turn would fall behind the live writes.
 	minSaturatedYield = 3 * time.Millisecond
 	maxUnyieldedTime  = 20 * time.Millisecond
-	// minPause is the shortest sleep that is worth a timer.
-	minPause = time.Millisecond
 )
 
 // applier spreads runs over goroutines by shard. It is not safe for concurrent use.
@@ -36,13 +32,12 @@ type applier struct {
 }
 
 type applyWorker struct {
-	runs       []replication.Run
-	entries    []stream.Entry
-	throttle   *mergeThrottle
-	sliceStart time.Time
-	nextYield  time.Time
-	pause      time.Duration // Owed to the throttle.
-	err        error
+	runs      []replication.Run
+	entries   []stream.Entry
+	throttle  *mergeThrottle
+	slice     concurrency.Slice
+	nextYield time.Time
+	err       error
 }
 
 func newApplier(throttle *mergeThrottle) *applier {
@@ -98,7 +93,8 @@ func distributeRuns(runs []replication.Run, workers []applyWorker) {
 }
 
 func (w *applyWorker) applyRuns(store storage.Store, runs []replication.Run, throttle *mergeThrottle) (err error) {
-	w.throttle, w.sliceStart = throttle, time.Now()
+	w.throttle = throttle
+	w.slice.Restart()
 	for len(runs) > 0 && err == nil {
 		runs = w.fillSlice(runs)
 		if len(w.entries) > 0 {
@@ -113,20 +109,19 @@ func (w *applyWorker) applyRuns(store storage.Store, runs []replication.Run, thr
 }
 
 func (w *applyWorker) endSlice() {
-	if w.throttle == nil || len(w.entries) == 0 && time.Since(w.sliceStart) < minPackSlice {
+	if w.throttle == nil {
 		return
 	}
-	w.pause += w.throttle.computePause(len(w.entries), time.Since(w.sliceStart))
-	if w.pause >= minPause {
-		time.Sleep(w.pause)
-		w.pause = 0
-	} else if start := time.Now(); !start.Before(w.nextYield) {
-		concurrency.Yield()
-		if delay := time.Since(start); delay > minSaturatedYield && len(w.entries) > 0 {
-			w.nextYield = start.Add(delay + min(delay, maxUnyieldedTime))
+	if !w.throttle.recordMerge(len(w.entries)) {
+		w.throttle.EndSlice(&w.slice)
+		return
+	}
+	if !time.Now().Before(w.nextYield) {
+		if delay := concurrency.MeasureYield(); delay > minSaturatedYield {
+			w.nextYield = time.Now().Add(min(delay, maxUnyieldedTime))
 		}
 	}
-	w.sliceStart = time.Now()
+	w.slice.Restart()
 }
 
 // fillSlice moves up to sliceLength entries from runs to w.entries, and returns the rest. It stops at a pack.

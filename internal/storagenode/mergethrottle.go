@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 )
 
 const (
@@ -24,11 +26,12 @@ const (
 	usualShareWeight = 0.05
 
 	// After an interval with too many delays the merge keeps decreaseFactor of its share of time,
-	// and otherwise gains increaseStep. It always keeps 1 - maxIdleShare.
+	// and otherwise gains increaseStep. It always keeps minShare.
 	decreaseFactor = 0.7
 	increaseStep   = 0.08
-	maxIdleShare   = 0.9
-	// maxChargedTime keeps a slice that was preempted or blocked from causing a long pause.
+	minShare       = 0.1
+	// The settings of the concurrency.Throttle.
+	mergeSliceTime = 250 * time.Microsecond
 	maxChargedTime = 5 * time.Millisecond
 	// creditPerLiveEntry entries are merged with no pause for each live entry that joins the backlog.
 	// The backlog therefore shrinks at least as fast as it grew, whatever the query load.
@@ -37,19 +40,23 @@ const (
 )
 
 // mergeThrottle sets the share of time for which the merge's workers run, by additive increase and
-// multiplicative decrease on the measured query delay. Its zero value allows all of it.
+// multiplicative decrease on the measured query delay. It starts with all of it.
 type mergeThrottle struct {
+	concurrency.Throttle
 	queryCount       atomic.Int64
 	delayedCount     atomic.Int64
 	extraDelay       atomic.Int64 // The time.Duration tolerated beyond targetQueryDelay.
 	extraWorkerCount atomic.Int32
 
 	mutex             sync.Mutex // Guards the fields below.
-	idleShare         float64
 	usualDelayedShare float64
 	credit            int
 	progress          mergeProgress
 	hasMerged         bool // In the current interval.
+}
+
+func newMergeThrottle() *mergeThrottle {
+	return &mergeThrottle{Throttle: concurrency.Throttle{SliceTime: mergeSliceTime, MaxChargedTime: maxChargedTime}}
 }
 
 func (t *mergeThrottle) recordDelay(delay time.Duration) {
@@ -111,21 +118,20 @@ func (t *mergeThrottle) endInterval(deferredCount int, countBacklog func() uint6
 	t.extraWorkerCount.Store(int32(t.progress.updateWorkerCount(queryCount > 0) - 1))
 	t.extraDelay.Store(int64(min(max(length/targetIntervals-1, 0), 1) * float64(maxQueryDelay-targetQueryDelay)))
 	if delayedShare > min(2*t.usualDelayedShare+toleratedDelayedShare, maxDelayedShare) {
-		t.idleShare = min(1-(1-t.idleShare)*decreaseFactor, maxIdleShare)
+		t.SetShare(max(t.Share()*decreaseFactor, minShare))
 	} else {
-		t.idleShare = max(t.idleShare-increaseStep, 0)
+		t.SetShare(min(t.Share()+increaseStep, 1))
 	}
 	t.credit, t.hasMerged = min(t.credit+creditPerLiveEntry*deferredCount, maxCredit), false
 }
 
-// computePause returns how long a worker sleeps after it has merged entryCount entries in busyTime.
-func (t *mergeThrottle) computePause(entryCount int, busyTime time.Duration) time.Duration {
+// recordMerge takes the number of entries of a slice, which is 0 for packs. It reports whether credit exempts them from a pause.
+func (t *mergeThrottle) recordMerge(entryCount int) (isExempt bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.hasMerged = true
-	if t.credit > 0 && entryCount > 0 {
+	t.hasMerged, isExempt = true, t.credit > 0 && entryCount > 0
+	if isExempt {
 		t.credit -= entryCount
-		return 0
 	}
-	return time.Duration(float64(min(busyTime, maxChargedTime)) * t.idleShare / (1 - t.idleShare))
+	return isExempt
 }

@@ -20,11 +20,14 @@ type pacingScenario struct {
 // measureMergeShare returns the merge's share of 20 s that follow 10 s without a merge.
 func (s pacingScenario) measureMergeShare() (meanShare float64) {
 	const idleTicks, mergeTicks, sliceTime = 100, 200, sliceLength * time.Microsecond
-	var throttle mergeThrottle
+	throttle := newMergeThrottle()
 	for tick := range idleTicks + mergeTicks {
 		var busyTime time.Duration
 		for elapsed := time.Duration(0); tick >= idleTicks && elapsed < replication.TickInterval; busyTime += sliceTime {
-			elapsed += sliceTime + throttle.computePause(sliceLength, sliceTime)
+			elapsed += sliceTime
+			if isExempt := throttle.recordMerge(sliceLength); !isExempt {
+				elapsed += throttle.ComputePause(sliceTime)
+			}
 		}
 		share := min(float64(busyTime)/float64(replication.TickInterval), 1)
 		for query := range 100 {
@@ -70,10 +73,10 @@ func TestLongerMergesGetMoreWorkersAndThenDelayQueries(t *testing.T) {
 		{50, 1e6, 1, 0, 0}, {90, 40e6, 3, 0, 0}, {150, 20e6, 1, 10 * time.Millisecond, 12 * time.Millisecond},
 		{1100, 5e6, 6, 22 * time.Millisecond, 22 * time.Millisecond}, {300, 20e6, 2, 22 * time.Millisecond, 22 * time.Millisecond},
 	} {
-		var throttle mergeThrottle
+		throttle := newMergeThrottle()
 		for tick := range uint64(40) {
 			throttle.recordDelay(0)
-			throttle.computePause(0, time.Millisecond)
+			throttle.recordMerge(0)
 			throttle.endInterval(0, func() uint64 { return testCase.backlog - testCase.backlog*tick/testCase.tickCount })
 		}
 		if delay := time.Duration(throttle.extraDelay.Load()); throttle.getWorkerCount() != testCase.workerCount || delay < testCase.minDelay || delay > testCase.maxDelay {

@@ -84,7 +84,7 @@ type Node struct {
 	store     *store.Store
 	storage   *storage.Storage
 	metrics   *metrics
-	throttle  mergeThrottle
+	throttle  *mergeThrottle
 	uploads   uploads
 	capacity  capacity
 	catchUp   catchUpSpace
@@ -132,7 +132,8 @@ func Open(options Options) (*Node, error) {
 	}
 	n.catchUp.checkpointSignal = make(chan struct{}, 1)
 	n.drainTask = options.Loop.NewTask()
-	n.pipelines = [...]*pipeline{newPipeline(n, replication.PipelineLive, nil), newPipeline(n, replication.PipelineBulk, &n.throttle), newPipeline(n, replication.PipelineMaintenance, &n.throttle)}
+	n.throttle = newMergeThrottle()
+	n.pipelines = [...]*pipeline{newPipeline(n, replication.PipelineLive, nil), newPipeline(n, replication.PipelineBulk, n.throttle), newPipeline(n, replication.PipelineMaintenance, n.throttle)}
 	if err := n.openStorage(state); err != nil {
 		return nil, fmt.Errorf("open replica in %s: %w", options.Directory, err)
 	}

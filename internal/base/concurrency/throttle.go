@@ -1,46 +1,113 @@
 package concurrency
 
 import (
-	"runtime"
+	"math"
 	"sync/atomic"
 	"time"
 )
 
-// throttleSlice is how long a slot of a Throttle works, and how long it then pauses.
-const throttleSlice = time.Millisecond
+const (
+	// minPause is the shortest sleep that is worth a timer. A Slice accumulates shorter ones.
+	minPause = time.Millisecond
+	// A yield that lasts minContendedYield shows that other work needs the processor.
+	minContendedYield = 100 * time.Microsecond
+)
 
-var throttledCount atomic.Int64
-
-// CountThrottledTasks returns the number of goroutines of this process that wait for any Throttle.
-func CountThrottledTasks() int64 { return throttledCount.Load() }
-
-// Throttle runs short pieces of deferrable work, in order of arrival, on about a quarter of the processors.
-// The Go scheduler has no priorities, so hundreds of such goroutines would otherwise starve an event loop.
+// Throttle limits the share of time for which each goroutine of one kind of background work runs.
+//
+// The Go scheduler has no priorities, so such work would take a whole core that queries need. It therefore
+// runs in short slices. After each it yields, or sleeps for as long as its share requires:
+//
+//	share 1/4   ██░░░░░░██░░░░░░██░░░░░░
+//
+// The kinds of work differ only in their settings, and in who changes the share or suspends the limit.
+// The zero value only yields. A Throttle is safe for concurrent use once its exported fields are set.
 type Throttle struct {
-	slots chan time.Duration // Of each free slot, the time that it has worked since its last pause.
+	// SliceTime is the least work between two pauses.
+	SliceTime time.Duration
+	// MaxChargedTime, or SliceTime if that is longer, keeps a slice that was preempted or blocked from causing a long pause.
+	MaxChargedTime time.Duration
+	// UsesIdleTime omits the pause unless other work needs the processor.
+	UsesIdleTime bool
+
+	idleShare       atomic.Uint64 // The bits of 1 - share.
+	suspensionCount atomic.Int32
+	suspendedUntil  atomic.Int64 // Nanoseconds since processStart.
 }
 
-// NewThrottle returns a Throttle for the current GOMAXPROCS.
-func NewThrottle() *Throttle {
-	t := &Throttle{slots: make(chan time.Duration, max(runtime.GOMAXPROCS(0)/2, 1))}
-	for range cap(t.slots) {
-		t.slots <- 0
-	}
+// Slice is the state of one goroutine under a Throttle. The zero value starts at the first call of EndSlice.
+type Slice struct {
+	start     time.Time
+	owedPause time.Duration
+}
+
+// Restart begins a slice, after the goroutine has waited for something else.
+func (s *Slice) Restart() { s.start = time.Now() }
+
+// NewThrottle returns a Throttle whose goroutines work for sliceTime, and then pause for pause.
+func NewThrottle(sliceTime, pause time.Duration) *Throttle {
+	t := &Throttle{SliceTime: sliceTime}
+	t.SetShare(float64(sliceTime) / float64(sliceTime+pause))
 	return t
 }
 
-// AcquireSlot waits for a slot. The caller must call release once, before it waits for anything else.
-func (t *Throttle) AcquireSlot() (release func()) {
-	throttledCount.Add(1)
-	workTime := <-t.slots
-	throttledCount.Add(-1)
-	start := time.Now()
-	return func() {
-		workTime += time.Since(start)
-		if workTime < throttleSlice {
-			t.slots <- workTime
-		} else {
-			time.AfterFunc(throttleSlice, func() { t.slots <- 0 })
-		}
+// SetShare sets the share of time for which a goroutine works, which is above 0 and at most 1.
+func (t *Throttle) SetShare(share float64) { t.idleShare.Store(math.Float64bits(1 - share)) }
+
+// Share returns the last argument of SetShare, or 1.
+func (t *Throttle) Share() float64 { return 1 - math.Float64frombits(t.idleShare.Load()) }
+
+// Suspend lifts the limit until resume is called, for a caller that waits for the work.
+func (t *Throttle) Suspend() (resume func()) {
+	t.suspensionCount.Add(1)
+	return func() { t.suspensionCount.Add(-1) }
+}
+
+// SuspendFor lifts the limit for at least duration, so that work that has fallen behind can catch up.
+func (t *Throttle) SuspendFor(duration time.Duration) {
+	if until := int64(time.Since(processStart) + duration); until > t.suspendedUntil.Load() {
+		t.suspendedUntil.Store(until)
 	}
+}
+
+func (t *Throttle) isSuspended() bool {
+	until := t.suspendedUntil.Load()
+	return t.suspensionCount.Load() > 0 || until != 0 && int64(time.Since(processStart)) < until
+}
+
+// ComputePause returns the pause that follows busyTime of work.
+func (t *Throttle) ComputePause(busyTime time.Duration) time.Duration {
+	if t.isSuspended() {
+		return 0
+	}
+	chargedTime := min(busyTime, max(t.MaxChargedTime, t.SliceTime))
+	return time.Duration(math.Round(float64(chargedTime) * (1/t.Share() - 1)))
+}
+
+// EndSlice pauses or yields if slice has lasted SliceTime, and then begins the next. The caller should hold no lock that a query needs.
+func (t *Throttle) EndSlice(slice *Slice) {
+	if slice.start.IsZero() {
+		slice.Restart()
+	}
+	busyTime := time.Since(slice.start)
+	if busyTime < t.SliceTime {
+		return
+	}
+	if !t.UsesIdleTime || MeasureYield() >= minContendedYield {
+		slice.owedPause += t.ComputePause(busyTime)
+	}
+	if slice.owedPause >= minPause {
+		time.Sleep(slice.owedPause)
+		slice.owedPause = 0
+	} else if !t.UsesIdleTime {
+		Yield()
+	}
+	slice.Restart()
+}
+
+// MeasureYield calls Yield, and returns how long other work kept the processor.
+func MeasureYield() time.Duration {
+	start := time.Now()
+	Yield()
+	return time.Since(start)
 }

@@ -1,26 +1,44 @@
 package concurrency
 
 import (
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
-func TestThrottleWorksForHalfOfTheTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const tasksPerSlot, taskTime = 100, throttleSlice / 4
-		throttle, start := NewThrottle(), time.Now()
-		var tasks sync.WaitGroup
-		for range tasksPerSlot * cap(throttle.slots) {
-			tasks.Go(func() {
-				defer throttle.AcquireSlot()()
-				time.Sleep(taskTime)
-			})
+func TestThrottleComputesPauses(t *testing.T) {
+	throttle := Throttle{SliceTime: time.Millisecond, MaxChargedTime: 5 * time.Millisecond}
+	expectPause := func(busyTime, expected time.Duration) {
+		t.Helper()
+		if actual := throttle.ComputePause(busyTime); actual != expected {
+			t.Errorf("share %.2f: pause after %v = %v, expected %v", throttle.Share(), busyTime, actual, expected)
 		}
-		tasks.Wait()
-		if elapsed, expected := time.Since(start), 2*tasksPerSlot*taskTime-throttleSlice; elapsed != expected {
-			t.Errorf("the tasks took %v, expected %v", elapsed, expected)
+	}
+	expectPause(time.Millisecond, 0)
+	throttle.SetShare(0.25)
+	expectPause(2*time.Millisecond, 6*time.Millisecond)
+	expectPause(time.Second, 15*time.Millisecond)
+	resume := throttle.Suspend()
+	expectPause(time.Millisecond, 0)
+	resume()
+	expectPause(time.Millisecond, 3*time.Millisecond)
+	throttle.SuspendFor(time.Hour)
+	throttle.SuspendFor(0)
+	expectPause(time.Millisecond, 0)
+}
+
+func TestThrottlePausesAfterEachSlice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sliceCount, stepTime, pause = 10, 100 * time.Microsecond, time.Millisecond
+		throttle, start := NewThrottle(3*stepTime, pause), time.Now()
+		var slice Slice
+		slice.Restart()
+		for range 3 * sliceCount {
+			time.Sleep(stepTime)
+			throttle.EndSlice(&slice)
+		}
+		if elapsed, expected := time.Since(start), sliceCount*(3*stepTime+pause); elapsed != expected {
+			t.Errorf("the work took %v, expected %v", elapsed, expected)
 		}
 	})
 }

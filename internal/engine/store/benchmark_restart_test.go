@@ -61,9 +61,9 @@ func BenchmarkPrepareRestart(b *testing.B) {
 	s, err := Open(newRestartOptions(b))
 	assertion.RequireNoError(b, err)
 	defer func() { assertion.RequireNoError(b, s.Close()) }()
-	removeWaiter := s.throttle.addWaiter()
+	resume := s.throttle.Suspend()
 	measurePhase(b, "imported-item", func() int { importItems(b, s); return *itemCountFlag })
-	removeWaiter()
+	resume()
 	for previous := time.Duration(0); resourceusage.ReadCPUTime()-previous > 100*time.Millisecond; time.Sleep(2 * time.Second) { // The indexes are compacting.
 		previous = resourceusage.ReadCPUTime()
 	}
@@ -78,7 +78,7 @@ func BenchmarkPrepareRestart(b *testing.B) {
 
 	log := newWorkloadLog(b, len(s.shards), 0, len(s.shards))
 	log.queueTraffic(1, denseNodeOpRate, *trafficFlag, 50*time.Millisecond)
-	defer s.throttle.addWaiter()()
+	defer s.throttle.Suspend()()
 	measurePhase(b, "op", func() int {
 		unsavedCount := 0
 		count, err := log.applyQueued(func(entries []stream.Entry) (err error) {

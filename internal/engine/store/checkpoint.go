@@ -36,13 +36,13 @@ type frozenChanges struct {
 // version vectors, and returns the saved vector of each shard that has one. It blocks a shard only
 // to exchange a pointer. After an error such as a full disk nothing is lost, and it can be retried.
 func (s *Store) Checkpoint() (map[shard.ID]stream.Vector, error) {
-	defer s.throttle.addWaiter()()
+	defer s.throttle.Suspend()()
 	return s.CheckpointThrottled(context.Background())
 }
 
 // CheckpointThrottled is Checkpoint with its CPU use limited until ctx ends.
 func (s *Store) CheckpointThrottled(ctx context.Context) (map[shard.ID]stream.Vector, error) {
-	defer context.AfterFunc(ctx, func() { s.throttle.suspendFor(suspensionTime) })()
+	defer context.AfterFunc(ctx, func() { s.throttle.SuspendFor(suspensionTime) })()
 	if err := s.beginCall(); err != nil {
 		return nil, err
 	}
@@ -65,7 +65,7 @@ func (s *Store) CheckpointThrottled(ctx context.Context) (map[shard.ID]stream.Ve
 func (s *Store) limitBufferedBytes(stallFactor float64) error {
 	size, fullSize := s.bufferedBytes.Load(), s.getFullBufferSize()
 	if size > fullSize+fullSize/4 {
-		s.throttle.suspendFor(suspensionTime)
+		s.throttle.SuspendFor(suspensionTime)
 	}
 	switch stallSize := int64(stallFactor * float64(s.options.WriteBufferBytes)); {
 	case size > stallSize:
@@ -107,7 +107,7 @@ func (s *Store) checkpointShards(shards []*shardState) (err error) {
 		return fmt.Errorf("checkpoint: %w", err)
 	}
 	if excess := s.database.Metrics().Levels[0].Sublevels - maxThrottledSublevels; excess > 0 {
-		s.throttle.suspendFor(time.Duration(excess) * suspensionTime)
+		s.throttle.SuspendFor(time.Duration(excess) * suspensionTime)
 	}
 	concurrency.TrySend(s.sweepSignal)
 	return nil

@@ -5,21 +5,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 // ErrBeforeHorizon means that a shard can no longer compute its digest as of the requested time.
 var ErrBeforeHorizon = errors.New("the time is before the horizon")
-
-const (
-	// A digest yields after digestSliceBytes, which are about 100 µs of work. A yield that lasts
-	// minContendedYield shows that other work needs the processor, and the digest then sleeps for digestPause.
-	digestSliceBytes  = 48 << 10
-	minContendedYield = 100 * time.Microsecond
-	digestPause       = 2 * time.Millisecond
-)
 
 // Digest returns a hash of a shard's entities and of the set elements that are present at asOf.
 // Replicas that have applied the same entries have the same digest, whatever each has reclaimed.
@@ -50,22 +41,6 @@ func (s *Store) Digest(id shard.ID, asOf time.Time) (digest [16]byte, err error)
 		sum = sum.Add(ranges[index].sum)
 	}
 	return sum.Bytes(), nil
-}
-
-// paceDigests records that a digest has read sizeBytes. Digests run at full speed only on an idle processor.
-func (s *Store) paceDigests(sizeBytes int) {
-	if s.metrics.digestedBytes.Add(uint64(sizeBytes))%digestSliceBytes < uint64(sizeBytes) {
-		yieldToForeground()
-	}
-}
-
-// yieldToForeground yields the processor, and sleeps if other work needs it.
-func yieldToForeground() {
-	start := time.Now()
-	concurrency.Yield()
-	if time.Since(start) >= minContendedYield {
-		time.Sleep(digestPause)
-	}
 }
 
 // beginDigest returns the digest of the entities, and a scan of the sets as of the same instant.

@@ -122,7 +122,7 @@ func TestPurgeInALargeShardRewritesOnlyItsTables(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			h := newHarness(t, 1, Options{keyErasureBytes: testCase.keyErasureBytes, WriteBufferBytes: 16 << 10})
-			defer h.store.throttle.addWaiter()()
+			defer h.store.throttle.Suspend()()
 			purgedShard := shard.ForEntity(crdttest.FormatID(purgedNumber), testShardCount)
 			var entries []stream.Entry
 			for number := range entityCount {

@@ -187,7 +187,7 @@ func (s *shardState) reviseEvictions(known *collections, targets []collection, m
 
 // undoEvictions indexes the entities whose retention field is from cutoff to before previousCutoff.
 func (s *shardState) undoEvictions(known *collections, target collection, cutoff, previousCutoff int64) error {
-	defer s.store.throttle.addWaiter()()
+	defer s.store.throttle.Suspend()()
 	s.store.checkpointMutex.Lock()
 	defer s.store.checkpointMutex.Unlock()
 	s.store.savedIndexes.discardOrWarn()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/index"
 	"github.com/feeddb/feeddb/internal/engine/index/jsonformat"
@@ -77,6 +78,7 @@ type exportPage struct {
 	position              query.ExportPosition
 	values                index.Values
 	unpacedBytes          int
+	slice                 concurrency.Slice
 }
 
 func (p *exportPage) appendEntities(maxKeyCount int) error {
@@ -248,6 +250,6 @@ func (p *exportPage) paceWork(sizeBytes int) {
 	p.unpacedBytes += sizeBytes
 	if p.unpacedBytes >= exportSliceBytes {
 		p.unpacedBytes = 0
-		yieldToForeground()
+		scanThrottle.EndSlice(&p.slice)
 	}
 }

@@ -40,7 +40,7 @@ func (f fileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 		return nil, delayIfDiskFull(err)
 	case strings.HasSuffix(path, ".sst"):
 		isStaged := f.PathBase(f.PathDir(path)) == stagingDirectory
-		return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), store: f.store, isCompaction: !isStaged, sliceStart: time.Since(processStart)}, nil
+		return &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), store: f.store, isCompaction: !isStaged}, nil
 	}
 	return file, nil
 }
@@ -82,15 +82,16 @@ type tableFile struct {
 	buffer       *bufio.Writer
 	store        *Store
 	isCompaction bool
-	sliceStart   time.Duration
+	slice        concurrency.Slice
 }
 
 func (f *tableFile) Write(data []byte) (written int, err error) {
-	if f.isCompaction {
-		f.store.delayCompaction()
+	throttle := f.store.throttle
+	if f.isCompaction && f.store.isPostponingCompactions() {
+		throttle = postponedThrottle
 	}
 	for count := 0; written < len(data) && err == nil; written += count {
-		f.store.throttle.endSlice(&f.sliceStart)
+		throttle.EndSlice(&f.slice)
 		count, err = f.buffer.Write(data[written:min(written+maxTransferBytes, len(data))])
 	}
 	return written, delayIfDiskFull(err)

@@ -12,8 +12,6 @@ const (
 	mergeEndDelay = 10 * time.Second
 	// maxPostponement keeps a long merge from piling up the tables that each read visits.
 	maxPostponement = 30 * time.Second
-	// postponedBlockDelay slows a postponed compaction to about 1 MB/s.
-	postponedBlockDelay = 10 * time.Millisecond
 )
 
 // postponement holds back compactions of tables and of large index segments while a backlog is merged from packs. Each kind
@@ -60,9 +58,6 @@ func (s *Store) postponeMaintenance(sources []pack.Pack) {
 	}
 }
 
-// delayCompaction is called for each block that a compaction writes.
-func (s *Store) delayCompaction() {
-	if s.postponement.getMergedBytes(time.Now()) > 0 && s.Err() == nil {
-		time.Sleep(postponedBlockDelay)
-	}
+func (s *Store) isPostponingCompactions() bool {
+	return s.postponement.getMergedBytes(time.Now()) > 0 && s.Err() == nil
 }

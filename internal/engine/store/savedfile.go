@@ -9,10 +9,10 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/feeddb/feeddb/internal/base/blockfile"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/zeebo/xxh3"
@@ -94,9 +94,9 @@ func (s *Store) writeSavedFile(path string, check func(writtenBytes int64) error
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 	defer func() { err = errors.Join(err, file.Close()) }()
-	buffer, sliceStart := bufio.NewWriterSize(file, tableBufferBytes), time.Since(processStart)
+	buffer, slice := bufio.NewWriterSize(file, tableBufferBytes), concurrency.Slice{}
 	writer := blockfile.NewWriter(buffer, func(writtenBytes int64) error {
-		s.throttle.endSlice(&sliceStart)
+		s.throttle.EndSlice(&slice)
 		return check(writtenBytes)
 	})
 	manifest, err := write(writer)

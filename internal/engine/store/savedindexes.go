@@ -295,3 +295,5 @@ func (x *savedIndexes) adoptSeries(current *series) {
 	x.series.Store(current)
 	x.sizeBytes.Store(sizeBytes)
 }
+
+var processStart = time.Now()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/blockfile"
 	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/index"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -316,10 +317,10 @@ func (s *shardState) verifyStoredEntities() error {
 	if err != nil {
 		return err
 	}
-	recordCount, sliceStart := 0, time.Since(processStart)
+	recordCount, slice := 0, concurrency.Slice{}
 	err = s.store.drainIterator(iterator, func(key, value []byte) error {
 		if recordCount++; recordCount%windowSize == 0 {
-			s.store.throttle.endSlice(&sliceStart)
+			s.store.throttle.EndSlice(&slice)
 		}
 		_, err := decoder.decodeRecord(key[keyPrefixSize:], value)
 		return err

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 )
 
@@ -74,6 +75,7 @@ type digestScan struct {
 	ranges      []digestRange
 	spans       []*setScan // By range; nil for a current one. Adjacent outdated ranges share a scan, which has no iterator yet.
 	iterator    *pebble.Iterator
+	slice       concurrency.Slice
 }
 
 // openDigestScan takes no disk read. The caller holds the shard's mutex and setDigest.computing.
@@ -169,7 +171,8 @@ func (d *digestScan) digestSets(span *setScan) (sets []digestRange, err error) {
 		digester.Sum, digester.Validity = crdt.Int128{}, crdt.UnboundedInterval()
 		err := addSet(suffix, set)
 		sets = append(sets, digestRange{string(suffix), digester.Sum, digester.Validity, recordOverheadBytes + len(set)})
-		span.store.paceDigests(recordOverheadBytes + len(set))
+		span.store.metrics.digestedBytes.Add(uint64(recordOverheadBytes + len(set)))
+		scanThrottle.EndSlice(&d.slice)
 		return err
 	})
 	slices.SortFunc(sets, func(a, b digestRange) int { return strings.Compare(a.start, b.start) })

@@ -46,7 +46,7 @@ func (s *Store) writeSnapshotWith(id shard.ID, destination io.Writer, convertCat
 
 // pinShard saves a shard, and returns a view of Pebble in which it has the returned vector, and only records that the returned catalog describes.
 func (s *Store) pinShard(state *shardState) (*pebble.Snapshot, stream.Vector, *schema.Catalog, error) {
-	defer s.throttle.addWaiter()()
+	defer s.throttle.Suspend()()
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
 	err := s.checkpointShards([]*shardState{state})
@@ -107,7 +107,7 @@ func (s *Store) StageSnapshot(id shard.ID, source io.Reader) (*StagedSnapshot, e
 		return nil, err
 	}
 	defer s.endCall()
-	defer s.throttle.addWaiter()()
+	defer s.throttle.Suspend()()
 	staged := &StagedSnapshot{shard: state, tables: tableWriter{store: s}}
 	if err := staged.writeTables(source); err != nil {
 		staged.tables.removeTables()
@@ -122,7 +122,7 @@ func (t *StagedSnapshot) install() (stream.Vector, error) {
 		return nil, err
 	}
 	defer s.endCall()
-	defer s.throttle.addWaiter()()
+	defer s.throttle.Suspend()()
 	err := s.adoptHeader(t.header)
 	if err == nil {
 		err = s.replaceShard(t.shard, &t.tables)
@@ -176,7 +176,7 @@ func (s *Store) DropShard(id shard.ID) error {
 		return err
 	}
 	defer s.endCall()
-	defer s.throttle.addWaiter()()
+	defer s.throttle.Suspend()()
 	tables := &tableWriter{store: s}
 	defer tables.removeTables()
 	for _, space := range listStoredKeyspaces() {

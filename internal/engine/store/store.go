@@ -118,7 +118,7 @@ type Store struct {
 	lists          *listcache.Cache
 	identityBudget identity.Budget
 	metrics        metrics
-	throttle       throttle
+	throttle       *concurrency.Throttle
 	writeTimes     writeTimes
 	removeTimes    removeTimes
 	postponement   postponement
@@ -164,6 +164,7 @@ func Open(options Options) (*Store, error) {
 	options.applyDefaults()
 	s := &Store{
 		options:          options,
+		throttle:         newTableThrottle(),
 		lists:            listcache.New(int(options.ListCacheBytes)),
 		identityBudget:   identity.Budget{LimitBytes: options.IdentityCacheBytes, FilterLimitBytes: options.IdentityFilterBytes},
 		writeTimes:       newWriteTimes(options.WriteBufferBytes),
@@ -206,7 +207,7 @@ func Open(options Options) (*Store, error) {
 func (s *Store) Close() (err error) {
 	s.closeOnce.Do(func() {
 		s.failure.CompareAndSwap(nil, &ErrClosed)
-		defer s.throttle.addWaiter()() // Pebble waits for its running compactions.
+		defer s.throttle.Suspend()() // Pebble waits for its running compactions.
 		s.stopBackground()
 		s.background.Wait()
 		for s.activeCallCount.Load() > 0 {

@@ -109,7 +109,7 @@ func measureLaggingQueue(b *testing.B, storedPerBucket int) {
 	assertion.RequireNoError(b, err)
 	defer s.Close()
 	tables, records, source := &tableWriter{store: s}, make([]byte, storedPerBucket*identity.RecordSize), rand.NewChaCha8([32]byte{})
-	defer s.throttle.addWaiter()()
+	defer s.throttle.Suspend()()
 	for bucket := identity.BucketAt(log.Epoch.Add(-workload.MaxQueueLag)); storedPerBucket > 0 && bucket < identity.BucketAt(log.Epoch); bucket++ {
 		_, _ = source.Read(records)
 		tables.writeRecord(appendIdentityKey(nil, 0, bucket), records, false)

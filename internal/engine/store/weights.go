@@ -56,7 +56,7 @@ func (o *jsonObject) appendWeightEntries(entries []crdt.WeightsEntry, factor dec
 func (p *exportPage) appendWeights(field *schema.Field, scan *setScan) (hasKeys bool, err error) {
 	start := len(p.text)
 	object := jsonObject{text: appendMemberName(p.text, field.Name), yield: func() error {
-		yieldToForeground()
+		scanThrottle.EndSlice(&p.slice)
 		return nil
 	}}
 	valueStart := len(object.text)

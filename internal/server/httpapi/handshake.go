@@ -12,8 +12,8 @@ import (
 // A slow client holds no such slot, because every read and write releases it first.
 type handshakeSocket struct {
 	net.Conn
-	throttle *concurrency.Throttle // Nil after the first write.
-	release  func()                // Nil unless a slot is held.
+	throttle *concurrency.ThrottledQueue // Nil after the first write.
+	release  func()                      // Nil unless a slot is held.
 
 	window            *handshakeWindow // Nil after the first read.
 	releaseWindowSlot func()           // Nil before it.

@@ -60,7 +60,7 @@ func TestHandshakesOfClosedConnectionsAreNotComputed(t *testing.T) {
 // Each client sends one byte and then nothing. A slot that stayed held would deadlock the test.
 func TestSlowClientsHoldNoHandshakeSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		throttle := concurrency.NewThrottle()
+		throttle := concurrency.NewThrottledQueue()
 		for range runtime.GOMAXPROCS(0) + 1 {
 			client, server := net.Pipe()
 			t.Cleanup(func() { client.Close() })

@@ -54,7 +54,7 @@ type Server struct {
 	parkedWrites   *parkedWrites
 	admitRead      func(routerWait time.Duration) *api.Error // That of Router.
 	drain          drainState
-	handshakes     *concurrency.Throttle
+	handshakes     *concurrency.ThrottledQueue
 	hostWindows    handshakeWindows
 	bodyBudget     bodyBudget
 	valueLimiter   valueLimiter
@@ -82,7 +82,7 @@ func New(options Options) *Server {
 		s.parkedWrites = &parkedWrites{loop: options.Loop, countWaiting: options.Router.CountWaitingWrites}
 	}
 	s.maxIncompleteRequests.Store(int64(s.bodyBudget.limitBytes / incompleteRequestBytes))
-	s.handshakes = concurrency.NewThrottle()
+	s.handshakes = concurrency.NewThrottledQueue()
 	s.hostWindows.byHost = map[string]*handshakeWindow{}
 	s.serving, s.stopServing = context.WithCancel(context.Background())
 	s.server = fasthttp.Server{
