@@ -38,3 +38,15 @@ func (n *Node) replyToFence(fence *replication.Fence) {
 		n.options.BeforeWriteReply(schema.AllCollections(), time.Now(), reply)
 	}
 }
+
+// checkViewerCopy tells the router of a finished immediate write whether it must fence its region's viewer copy.
+func (n *Node) checkViewerCopy(pending *pendingWrite) storageapi.ViewerCopyState {
+	switch {
+	case n.options.CheckViewerCopy == nil:
+		return storageapi.ViewerCopyUnaffected
+	case pending.application == nil:
+		return n.options.CheckViewerCopy(pending.collections, time.Time{})
+	default:
+		return n.options.CheckViewerCopy(pending.collections, pending.appliedAt)
+	}
+}

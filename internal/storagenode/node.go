@@ -71,10 +71,13 @@ type Options struct {
 	// BeforeWriteReply, if set, may delay the reply to a finished immediate write on collections. It must not block. It is also
 	// called with an empty reply as soon as such writes are applied, so that its delay overlaps their wait for a second log.
 	BeforeWriteReply func(collections schema.CollectionSet, appliedAt time.Time, reply func())
-	FS               vfs.FS
-	Now              func() time.Time // The wall clock.
-	Logger           *slog.Logger
-	Registry         prometheus.Registerer
+	// CheckViewerCopy, if set, reports whether the region's viewer copy has what was applied to collections by appliedAt.
+	// A zero appliedAt stands for a write that may have entered the store in a snapshot. It must not block.
+	CheckViewerCopy func(collections schema.CollectionSet, appliedAt time.Time) storageapi.ViewerCopyState
+	FS              vfs.FS
+	Now             func() time.Time // The wall clock.
+	Logger          *slog.Logger
+	Registry        prometheus.Registerer
 }
 
 // Node is the set of replicas of one storage node. It is safe for concurrent use.

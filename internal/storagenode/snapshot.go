@@ -12,6 +12,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/replication/stream"
@@ -30,10 +31,29 @@ type chunkRequest struct {
 	transferID uint64 // Random.
 	shard      shard.ID
 	isFirst    bool
+	// collections, unless it is empty, asks for a partial snapshot. A node of 0.3.0 does not know it.
+	collections schema.CollectionSet
 }
 
 func (r chunkRequest) encode() []byte {
-	return codec.AppendBool(codec.AppendUvarint(codec.AppendUint64(nil, r.transferID), r.shard), r.isFirst)
+	body := codec.AppendBool(codec.AppendUvarint(codec.AppendUint64(nil, r.transferID), r.shard), r.isFirst)
+	for index := 0; r.isPartial() && index < len(r.collections); index++ {
+		body = codec.AppendUint64(body, r.collections[index])
+	}
+	return body
+}
+
+func (r chunkRequest) isPartial() bool { return r.collections != schema.CollectionSet{} }
+
+func decodeChunkRequest(body []byte) (chunkRequest, error) {
+	reader := codec.NewReader(body)
+	request := chunkRequest{transferID: reader.Uint64(), shard: shard.ReadID(reader), isFirst: reader.Bool()}
+	if reader.Len() > 0 {
+		for index := range request.collections {
+			request.collections[index] = reader.Uint64()
+		}
+	}
+	return request, reader.Finish()
 }
 
 func (n *Node) runDownload(snapshot *replication.Snapshot) {
@@ -59,7 +79,7 @@ func (n *Node) runDownload(snapshot *replication.Snapshot) {
 func (n *Node) downloadSnapshot(snapshot *replication.Snapshot, file *os.File) (err error) {
 	n.capacity.snapshotSpaceBytes.Store(0)
 	writer := &spaceCheckingWriter{node: n, file: file}
-	if snapshot.Vector, err = DownloadSnapshot(n.ctx, n.options.Transport, snapshot.From, snapshot.Shard, writer); err != nil {
+	if snapshot.Vector, err = DownloadSnapshot(n.ctx, n.options.Transport, snapshot.From, snapshot.Shard, schema.CollectionSet{}, writer); err != nil {
 		return err
 	}
 	n.capacity.stagingMutex.Lock()
@@ -89,8 +109,9 @@ func (f cancelableFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 // DownloadSnapshot copies the output of Store.WriteSnapshot on the storage node from to destination.
-func DownloadSnapshot(ctx context.Context, network *transport.Transport, from shardmap.NodeID, id shard.ID, destination io.Writer) (stream.Vector, error) {
-	for request := (chunkRequest{rand.Uint64(), id, true}); ; request.isFirst = false {
+// If collections is not empty, it copies that of Store.WritePartialSnapshot.
+func DownloadSnapshot(ctx context.Context, network *transport.Transport, from shardmap.NodeID, id shard.ID, collections schema.CollectionSet, destination io.Writer) (stream.Vector, error) {
+	for request := (chunkRequest{rand.Uint64(), id, true, collections}); ; request.isFirst = false {
 		callContext, cancel := context.WithTimeout(ctx, snapshotChunkTimeout)
 		reply, err := network.Call(callContext, from, transport.ClassBulk, methodSnapshot, request.encode())
 		cancel()
@@ -125,9 +146,8 @@ type upload struct {
 func (n *Node) handleSnapshot(request *transport.Request) { n.serveInBackground(request, n.serveChunk) }
 
 func (n *Node) serveChunk(call *transport.Request) error {
-	reader := codec.NewReader(call.Body)
-	request := chunkRequest{reader.Uint64(), shard.ReadID(reader), reader.Bool()}
-	if err := reader.Finish(); err != nil {
+	request, err := decodeChunkRequest(call.Body)
+	if err != nil {
 		return err
 	}
 	upload, err := n.getUpload(request)
@@ -177,7 +197,11 @@ func (n *Node) startUpload(request chunkRequest) *upload {
 	})
 	n.goroutines.Go(func() {
 		var err error
-		started.vector, err = n.store.WriteSnapshot(request.shard, writer)
+		if request.isPartial() {
+			started.vector, err = n.store.WritePartialSnapshot(request.shard, request.collections, writer)
+		} else {
+			started.vector, err = n.store.WriteSnapshot(request.shard, writer)
+		}
 		writer.CloseWithError(err)
 	})
 	return started

@@ -151,8 +151,10 @@ func (n *Node) finishWrite(pending *pendingWrite) {
 		// The router may have another shard map, with no voter in reach. A refresh updates whichever is older.
 		n.options.Meta.Refresh(pending.call.From)
 	}
+	pending.write.Reply.ViewerCopy = storageapi.ViewerCopyUnaffected
 	if !pending.frame.IsEventual {
 		pending.appliedAt = pending.getAppliedTime()
+		pending.write.Reply.ViewerCopy = n.checkViewerCopy(pending)
 	}
 	n.advanceFrame(pending.frame)
 }

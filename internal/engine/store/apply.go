@@ -141,6 +141,9 @@ func (w *applyWindow) applyRun(s *shardState, entries []stream.Entry, decoded []
 }
 
 func (s *shardState) applyEntry(entry *stream.Entry, decoded *decodedEntry) error {
+	if s.store.options.IsPartial {
+		s.applied.Advance(entry.Origin, entry.Sequence-1)
+	}
 	if isNext, err := crdt.CheckSequence(s.applied, entry); !isNext {
 		return err
 	}

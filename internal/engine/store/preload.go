@@ -19,7 +19,7 @@ func (c collection) mayHoldViewers() bool { return len(c.Profiles) == 0 }
 // false if it has declined to. The caller holds the shard's mutex.
 func (s *shardState) preloadLists(target collection, entityKey []byte, summaries map[schema.FieldID]crdt.Summary) bool {
 	entity := crdt.ComputeSeededHash(entityKey)
-	if !target.mayHoldViewers() || !s.store.lists.HasCapacity(entity) {
+	if !target.mayHoldViewers() || s.store.options.IsPartial || !s.store.lists.HasCapacity(entity) {
 		return false
 	}
 	var sets []listcache.Set

@@ -25,6 +25,15 @@ func (s *Store) WriteBackupSnapshot(id shard.ID, destination io.Writer) error {
 }
 
 func (s *Store) writeSnapshotWith(id shard.ID, destination io.Writer, convertCatalog func(*schema.Catalog) *schema.Catalog) (stream.Vector, error) {
+	return s.readPinnedShard(id, func(snapshot *pebble.Snapshot, catalog *schema.Catalog) error {
+		return s.writeSnapshotRecords(id, convertCatalog(catalog), destination, func(space keyspace, visit recordVisitor) error {
+			return s.scanRecords(snapshot, space.computeBounds(id), visit)
+		})
+	})
+}
+
+// readPinnedShard passes the results of pinShard to read, and returns the vector.
+func (s *Store) readPinnedShard(id shard.ID, read func(*pebble.Snapshot, *schema.Catalog) error) (stream.Vector, error) {
 	state, err := s.beginShardCall(id)
 	if err != nil {
 		return nil, err
@@ -34,9 +43,7 @@ func (s *Store) writeSnapshotWith(id shard.ID, destination io.Writer, convertCat
 	snapshot, vector, catalog, err := s.pinShard(state)
 	if err == nil {
 		defer snapshot.Close()
-		err = s.writeSnapshotRecords(id, convertCatalog(catalog), destination, func(space keyspace, visit recordVisitor) error {
-			return s.scanRecords(snapshot, space.computeBounds(id), visit)
-		})
+		err = read(snapshot, catalog)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("write snapshot of shard %d: %w", id, err)

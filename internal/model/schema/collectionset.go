@@ -29,3 +29,6 @@ func (s CollectionSet) Overlaps(other CollectionSet) bool {
 	}
 	return s != CollectionSet{}
 }
+
+// Contains reports whether s has id, which must be below MaxCollections.
+func (s *CollectionSet) Contains(id CollectionID) bool { return s[id/64]&(1<<(id%64)) != 0 }

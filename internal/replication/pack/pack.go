@@ -75,7 +75,10 @@ func (p *Pack) Validate() error {
 
 // Entries iterates over the selected entries, whose payloads are valid until the next one.
 // An error is the last value.
-func (p *Pack) Entries() iter.Seq2[stream.Entry, error] {
+func (p *Pack) Entries() iter.Seq2[stream.Entry, error] { return p.EntriesOf(schema.AllCollections()) }
+
+// EntriesOf is Entries, except that the entries of other collections have no payload, which saves their decoding.
+func (p *Pack) EntriesOf(collections schema.CollectionSet) iter.Seq2[stream.Entry, error] {
 	return func(yield func(stream.Entry, error) bool) {
 		templates, cursor := make([]template, 0, p.templateCount), p.newTemplateCursor()
 		for cursor.next() {
@@ -85,12 +88,14 @@ func (p *Pack) Entries() iter.Seq2[stream.Entry, error] {
 		var payload []byte
 		rows, err := p.newRowCursor(), cursor.reader.Err()
 		for err == nil && rows.next() {
-			err = templates[rows.template].decodeOp(&op)
-			if err != nil {
-				break
+			payload = payload[:0]
+			if source := &templates[rows.template]; collections.Contains(source.collection) {
+				if err = source.decodeOp(&op); err != nil {
+					break
+				}
+				op.Identity = rows.identity
+				payload = op.AppendTo(payload)
 			}
-			op.Identity = rows.identity
-			payload = op.AppendTo(payload[:0])
 			if !yield(stream.Entry{Shard: p.Shard, Origin: p.Origin, Sequence: rows.sequence, Timestamp: rows.timestamp, Payload: payload}, nil) {
 				return
 			}

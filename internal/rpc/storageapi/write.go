@@ -101,6 +101,8 @@ type WriteReply struct {
 	Failures  []WriteFailure
 	// Hidden lists ops on purged and deleted entities, by their index in WriteRequest.Ops. It may include failed ops.
 	Hidden []api.HiddenOp
+	// ViewerCopy is ViewerCopyUnaffected for an eventual write, and below op format 4.
+	ViewerCopy ViewerCopyState
 }
 
 // IsTokenPending reports whether the origin refused ops because its time has yet to reach after, the token of the request.
@@ -108,12 +110,18 @@ func (r *WriteReply) IsTokenPending(after hlc.Timestamp) bool {
 	return r.Timestamp != 0 && r.Timestamp < after && slices.ContainsFunc(r.Failures, func(failure WriteFailure) bool { return failure.Code == api.CodeNotReady })
 }
 
-// hiddenOpKind marks an encoded element of Hidden, where one of Failures has 0 or 1 for Unknown.
-const hiddenOpKind = 2
+// These mark an encoded element of Hidden, and ViewerCopy, where one of Failures has 0 or 1 for Unknown.
+const (
+	hiddenOpKind   = 2
+	viewerCopyKind = 3
+)
 
 // AppendTo encodes the reply.
 func (r *WriteReply) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendUvarint(codec.AppendUint64(buffer, r.Timestamp), len(r.Failures)+len(r.Hidden))
+	buffer = codec.AppendUvarint(codec.AppendUint64(buffer, r.Timestamp), len(r.Failures)+len(r.Hidden)+min(int(r.ViewerCopy), 1))
+	if r.ViewerCopy != ViewerCopyUnaffected {
+		buffer = append(buffer, byte(r.ViewerCopy), viewerCopyKind, 0)
+	}
 	for _, failure := range r.Failures {
 		buffer = codec.AppendBytes(codec.AppendBool(codec.AppendUvarint(buffer, failure.Index), failure.Unknown), failure.Code)
 	}
@@ -132,11 +140,15 @@ func (r *WriteReply) Decode(data []byte) error {
 
 func (r *WriteReply) read(reader *codec.Reader) {
 	r.Timestamp, r.Failures, r.Hidden = hlc.Timestamp(reader.Uint64()), r.Failures[:0], r.Hidden[:0]
+	r.ViewerCopy = ViewerCopyUnaffected
 	for range reader.Count(3) {
-		index, kind, text := reader.Bounded(math.MaxInt32), reader.Bounded(hiddenOpKind), reader.Text()
-		if kind == hiddenOpKind {
+		index, kind, text := reader.Bounded(math.MaxInt32), reader.Bounded(viewerCopyKind), reader.Text()
+		switch kind {
+		case hiddenOpKind:
 			r.Hidden = append(r.Hidden, api.HiddenOp{Index: index, Entity: api.EntityState(text)})
-		} else {
+		case viewerCopyKind:
+			r.ViewerCopy = ViewerCopyState(min(index, int(ViewerCopyUnconfirmed)))
+		default:
 			r.Failures = append(r.Failures, WriteFailure{Index: index, Unknown: kind != 0, Code: api.Code(text)})
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
@@ -175,7 +176,7 @@ func (f *Follower) runSnapshots() {
 func (f *Follower) installSnapshot(id shard.ID) error {
 	reader, writer := io.Pipe()
 	f.goroutines.Go(func() {
-		_, err := storagenode.DownloadSnapshot(f.ctx, f.options.Transport, f.getSource(), id, writer)
+		_, err := storagenode.DownloadSnapshot(f.ctx, f.options.Transport, f.getSource(), id, schema.CollectionSet{}, writer)
 		writer.CloseWithError(err)
 	})
 	vector, err := f.store.InstallSnapshot(id, reader)
