@@ -25,28 +25,24 @@ type barrier struct {
 	endsOnSlowLog bool
 }
 
-func (m *Machine) isSilent(peer *peer) bool {
-	return !m.isReachable(peer) || m.now-peer.remoteTimeAt > maxHeartbeatGap
-}
-
 // beginBarriers reports whether write must wait for barriers, and then be prepared again.
-func (m *Machine) beginBarriers(write *Write) bool {
+func (w *writer) beginBarriers(write *Write) bool {
 	write.barriers, write.deadline, write.awaitsUncommitted = nil, write.SentAt+write.TimeLeft/3, true
 	for index := range write.Ops {
 		op := &write.Ops[index]
 		if !op.SetsCounter || op.IsDuplicate {
 			continue
 		}
-		replica := m.replicas.find(newSlot(op.Shard, shardmap.KindFull))
+		replica := w.replicas.find(newSlot(op.Shard, shardmap.KindFull))
 		// A stale replica may need as long as a split and its merge last.
-		if !replica.canAppend() || m.now-replica.currentAsOf > StaleAfter ||
-			write.After.UnixMilli() <= m.computeMinUnappliedTime(replica.currentAsOf, m.CorrectedTime(m.now)) {
+		if !replica.canAppend() || w.now-replica.currentAsOf > StaleAfter ||
+			write.After.UnixMilli() <= w.timekeeper.computeMinUnappliedTime(replica.currentAsOf, w.timekeeper.CorrectedTime(w.now)) {
 			continue
 		}
-		if !m.observeToken(write) {
+		if !w.timekeeper.observeToken(write) {
 			return false // Submit refuses the write.
 		}
-		m.addBarriers(write, replica)
+		w.addBarriers(write, replica)
 	}
 	for _, barrier := range write.barriers {
 		barrier.endsOnSlowLog = true
@@ -55,18 +51,18 @@ func (m *Machine) beginBarriers(write *Write) bool {
 }
 
 // observeToken advances the clock to write.After, unless write cannot be stamped now. It reports whether it has done so.
-func (m *Machine) observeToken(write *Write) bool {
-	if m.checkTimestamps(write) != "" {
+func (k *timekeeper) observeToken(write *Write) bool {
+	if k.checkTimestamps(write) != "" {
 		return false
 	}
-	m.clock.Observe(write.After)
+	k.clock.Observe(write.After)
 	return true
 }
 
-func (m *Machine) addBarriers(write *Write, replica *replica) {
+func (w *writer) addBarriers(write *Write, replica *replica) {
 	for _, link := range replica.links {
 		if link.isFull() && !slices.ContainsFunc(write.barriers, func(other *barrier) bool { return other.link == link }) {
-			added := &barrier{link: link, startedAt: m.now}
+			added := &barrier{link: link, startedAt: w.now}
 			if write.awaitsUncommitted && replica.ownStream != nil {
 				added.targets = []probeTarget{{replica.ownStream, replica.ownStream.appended}}
 			}
@@ -78,69 +74,70 @@ func (m *Machine) addBarriers(write *Write, replica *replica) {
 
 // AwaitAcknowledgedWrites logs nothing. write appears in Actions.Writes, with NeedsPreparation, once the shards of its
 // ordered ops have what the connected replicas had acknowledged at now, or at deadline. Submit may follow.
-func (m *Machine) AwaitAcknowledgedWrites(now time.Duration, write *Write, deadline time.Duration) {
-	m.now = now
-	m.recordActivity()
+func (w *writer) AwaitAcknowledgedWrites(now time.Duration, write *Write, deadline time.Duration) {
+	w.setNow(now)
+	w.recordActivity()
 	write.barriers, write.deadline, write.NeedsPreparation = nil, deadline, true
 	setsCounter := func(op Op) bool { return op.SetsCounter && !op.IsDuplicate }
-	write.awaitsUncommitted = write.After != 0 && slices.ContainsFunc(write.Ops, setsCounter) && m.observeToken(write)
+	write.awaitsUncommitted = write.After != 0 && slices.ContainsFunc(write.Ops, setsCounter) && w.timekeeper.observeToken(write)
 	for _, op := range write.Ops {
-		if replica := m.replicas.find(newSlot(op.Shard, shardmap.KindFull)); op.dependsOnOrder() && replica.canAppend() {
-			m.addBarriers(write, replica)
+		if replica := w.replicas.find(newSlot(op.Shard, shardmap.KindFull)); op.dependsOnOrder() && replica.canAppend() {
+			w.addBarriers(write, replica)
 		}
 	}
-	m.writes.addDelayed(write)
+	w.writes.addDelayed(write)
 }
 
 // HasPassedBarriers reports whether the wait of AwaitAcknowledgedWrites has ended before its deadline.
 func (w *Write) HasPassedBarriers() bool { return len(w.barriers) == 0 }
 
 // advanceBarriers removes the barriers that write has passed, and reports whether its wait is over.
-func (m *Machine) advanceBarriers(write *Write) bool {
-	write.barriers = slices.DeleteFunc(write.barriers, func(b *barrier) bool { return m.advanceBarrier(b, write.awaitsUncommitted) })
+func (w *writer) advanceBarriers(write *Write) bool {
+	write.barriers = slices.DeleteFunc(write.barriers, func(b *barrier) bool { return b.advance(w.nodeState, write.awaitsUncommitted) })
 	isDiverted := func(b *barrier) bool {
-		return b.endsOnSlowLog && (m.isOverloaded(write) || m.shouldDivertWrites(b.link.replica))
+		return b.endsOnSlowLog && (w.isOverloaded(write) || w.failoverMonitor.shouldDivertWrites(b.link.replica))
 	}
-	return len(write.barriers) == 0 || m.now >= write.deadline || slices.ContainsFunc(write.barriers, isDiverted)
+	return len(write.barriers) == 0 || w.now >= write.deadline || slices.ContainsFunc(write.barriers, isDiverted)
 }
 
-func (m *Machine) advanceBarrier(barrier *barrier, awaitsUncommitted bool) (isPassed bool) {
+func (b *barrier) advance(node *nodeState, awaitsUncommitted bool) (isPassed bool) {
 	// A new layout replaces the links.
-	links := barrier.link.replica.links
-	index := slices.IndexFunc(links, func(current *link) bool { return current.member == barrier.link.member })
+	links := b.link.replica.links
+	index := slices.IndexFunc(links, func(current *link) bool { return current.member == b.link.member })
 	if index < 0 {
 		return true
 	}
 	link := links[index]
-	if !barrier.hasTargets && link.peer.isInOrder && link.peer.positionsEcho >= barrier.startedAt {
-		barrier.hasTargets = true
+	if !b.hasTargets && link.peer.isInOrder && link.peer.positionsEcho >= b.startedAt {
+		b.hasTargets = true
 		for _, stream := range link.replica.streams {
 			sequence := stream.remotes[link.index].committed
 			if awaitsUncommitted && stream == link.pushedStream {
 				sequence = max(sequence, stream.getLastReceived())
 			}
-			barrier.targets = append(barrier.targets, probeTarget{stream, sequence})
+			b.targets = append(b.targets, probeTarget{stream, sequence})
 		}
 	}
-	m.hastenBarrier(barrier, link)
-	isSilent := m.isSilent(link.peer)
-	barrier.targets = slices.DeleteFunc(barrier.targets, func(target probeTarget) bool { return target.stream.applied >= target.sequence })
+	b.hasten(node, link)
+	isSilent := node.isSilent(link.peer)
+	b.targets = slices.DeleteFunc(b.targets, func(target probeTarget) bool { return target.stream.applied >= target.sequence })
 	isAwaited := func(target probeTarget) bool { return !isSilent || target.stream == link.replica.ownStream }
-	return (barrier.hasTargets || isSilent) && !slices.ContainsFunc(barrier.targets, isAwaited)
+	return (b.hasTargets || isSilent) && !slices.ContainsFunc(b.targets, isAwaited)
 }
 
-// hastenBarrier repairs the loss of a message for a barrier that has lasted a tick. Heartbeats and the usual
+// hasten repairs the loss of a message for a barrier that has lasted a tick. Heartbeats and the usual
 // delay before a fetch would take most of a write's timeout after a short split.
-func (m *Machine) hastenBarrier(barrier *barrier, link *link) {
-	if m.now < barrier.startedAt+TickInterval {
+func (b *barrier) hasten(node *nodeState, link *link) {
+	if node.now < b.startedAt+TickInterval {
 		return
 	}
-	if !barrier.hasTargets && m.now >= link.peer.messageSentAt+TickInterval {
+	if !b.hasTargets && node.now >= link.peer.messageSentAt+TickInterval {
 		link.peer.requestPositions()
 	}
-	for _, target := range barrier.targets {
+	for _, target := range b.targets {
 		if sequence := min(target.sequence, target.stream.getHighestRemote()); sequence > target.stream.overdue {
-			target.stream.overdue, target.stream.reported, m.needsFetchPlan = sequence, max(target.stream.reported, sequence), true
+			target.stream.overdue, target.stream.reported = sequence, max(target.stream.reported, sequence)
+			node.scheduleFetchPlan()
 		}
 	}
 }
@@ -152,31 +149,4 @@ func (s *streamState) getLastReceived() uint64 {
 		sequence = max(sequence, s.outOfOrderRuns[index].lastSequence())
 	}
 	return sequence
-}
-
-// repeatUncommittedPushes queues this node's own uncommitted entries for the message that has its full state.
-// peer may have lost their pushes, and positions omit them, so its barriers would not wait for them.
-func (m *Machine) repeatUncommittedPushes(peer *peer) {
-	isRepeated := map[*streamState]bool{}
-	for _, link := range peer.links {
-		if link.isFull() && link.replica.canAppend() && link.replica.hasUncommittedWrites() {
-			isRepeated[link.replica.ownStream], peer.awaitedPushAt = true, 0
-			for _, stream := range link.replica.streams { // An entry may be a counter set, whose relayed entries were lost with it.
-				stream.remotes[link.index].relayed = 0
-			}
-			m.relayEntriesTo(link)
-		}
-	}
-	repeatRuns := func(batch *Batch) {
-		for index := range batch.appends {
-			if appended := &batch.appends[index]; isRepeated[appended.stream] && appended.isForStore() {
-				run := batch.getRun(appended)
-				peer.pushes.addRun(&run)
-			}
-		}
-	}
-	if logging := m.pipelines.getLogging(PipelineLive); logging != nil {
-		repeatRuns(logging)
-	}
-	repeatRuns(m.pipelines.getNext(PipelineLive))
 }

@@ -7,11 +7,11 @@ import (
 )
 
 // SetBlockedPeers sets the nodes that copy no new shard, because they lack memory or disk space.
-func (m *Machine) SetBlockedPeers(nodes []shardmap.NodeID) { m.blockedPeers = nodes }
+func (g *logRetainer) SetBlockedPeers(nodes []shardmap.NodeID) { g.blockedPeers = nodes }
 
 // isCopyBlocked reports whether the member of link has never reported a freshness proof, and its node copies nothing.
-func (m *Machine) isCopyBlocked(link *link) bool {
-	return link.status.currentAsOf <= 0 && slices.Contains(m.blockedPeers, link.member.Node)
+func (g *logRetainer) isCopyBlocked(link *link) bool {
+	return link.status.currentAsOf <= 0 && slices.Contains(g.blockedPeers, link.member.Node)
 }
 
 // CountStoredShards returns the number of full replicas that have applied an entry or a snapshot.

@@ -10,6 +10,21 @@ import (
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
+// committer passes the batches of pipelineSet to the driver, and advances the streams as each is committed and applied.
+type committer struct {
+	*nodeState
+	timekeeper   *timekeeper
+	reclaimer    *reclaimer
+	sequencer    *sequencer
+	writer       *writer
+	snapshotter  *snapshotter
+	sender       *sender
+	configurator *configurator
+
+	appliedCount  uint64
+	slotPositions []int32 // Reused by collectRuns.
+}
+
 // Pipeline is one of three sequences of batches. The pipelines share the log but are applied
 // independently, so that a backlog does not delay live writes, and a slow installation does not delay a backlog.
 type Pipeline uint8
@@ -78,69 +93,49 @@ func (s *streamState) canBeExtendedBy(run *Run, pipelineID Pipeline) bool {
 	return run.after <= s.appended && s.getPreceding(pipelineID) == s.appended
 }
 
-// tryAppendRun appends the new entries of a run. It returns false if they cannot be appended yet.
-func (m *Machine) tryAppendRun(stream *streamState, run *Run, pipelineID Pipeline) bool {
-	if run.lastSequence() <= stream.appended {
-		return true
-	}
-	if !stream.canBeExtendedBy(run, pipelineID) {
-		return false
-	}
-	run.trim(stream.appended, run.lastSequence())
-	m.pipelines.appendRun(m.now, stream, run, pipelineID)
-	m.recordRelayableRun(stream, run)
-	return true
-}
-
-func (m *Machine) logNode() {
-	batch := m.pipelines.getNext(PipelineLive)
-	batch.rejectBefore = m.getPromiseToLog()
-	batch.Record = appendNodeItem(batch.Record, m.clock.Last(), batch.rejectBefore)
-}
-
 // MeasureUnappliedSize returns the bytes of the records in a pipeline's unfinished batches.
-func (m *Machine) MeasureUnappliedSize(pipelineID Pipeline) int {
-	return m.pipelines.measureUnappliedSize(pipelineID)
+func (c *committer) MeasureUnappliedSize(pipelineID Pipeline) int {
+	return c.pipelines.measureUnappliedSize(pipelineID)
 }
 
 // HasBatch reports whether TakeBatch would return a batch.
-func (m *Machine) HasBatch(pipelineID Pipeline) bool {
-	return m.pipelines.hasBatch(m.now, pipelineID)
+func (c *committer) HasBatch(pipelineID Pipeline) bool {
+	return c.pipelines.hasBatch(c.now, pipelineID)
 }
 
 // TakeBatch returns the pipeline's next batch, or nil if there is none or the pipeline is busy.
 // The batch is valid until FinishBatch.
-func (m *Machine) TakeBatch(pipelineID Pipeline) *Batch {
-	if !m.HasBatch(pipelineID) {
+func (c *committer) TakeBatch(pipelineID Pipeline) *Batch {
+	if !c.HasBatch(pipelineID) {
 		return nil
 	}
-	if next := m.pipelines.getNext(pipelineID); pipelineID == PipelineLive {
-		m.logNode()
+	if next := c.pipelines.getNext(pipelineID); pipelineID == PipelineLive {
+		c.reclaimer.logNode()
 	} else if len(next.Record) > 0 {
-		next.Record = appendNodeItem(next.Record, m.clock.Last(), m.promise.durableRejectBefore)
-		m.needsFetchPlan = true
+		next.Record = appendNodeItem(next.Record, c.timekeeper.clock.Last(), c.reclaimer.promise.durableRejectBefore)
+		c.scheduleFetchPlan()
 	}
-	batch, hasTasks := m.pipelines.take(m.now, pipelineID, m.log.lastLocation)
-	m.collectRuns(batch)
+	batch, hasTasks := c.pipelines.take(c.now, pipelineID, c.log.lastLocation)
+	c.collectRuns(batch)
 	if hasTasks {
-		m.collectTasks(batch)
+		c.collectTasks(batch)
 	}
 	return batch
 }
 
 // collectRuns fills batch.Runs by a counting sort, which keeps the order within each stream.
-func (m *Machine) collectRuns(batch *Batch) {
-	positions := append(m.slotPositions[:0], make([]int32, len(m.replicas.bySlot)+1)...)
+func (c *committer) collectRuns(batch *Batch) {
+	positions := append(c.slotPositions[:0], make([]int32, len(c.replicas.bySlot)+1)...)
 	for index := range batch.appends {
 		if appended := &batch.appends[index]; appended.isForStore() {
 			positions[appended.slot+1]++
 		}
 	}
-	for slot := range m.replicas.bySlot {
+	for slot := range c.replicas.bySlot {
 		positions[slot+1] += positions[slot]
 	}
-	runCount := int(positions[len(m.replicas.bySlot)])
-	m.slotPositions, batch.Runs = positions, slices.Grow(batch.Runs, runCount)[:runCount]
+	runCount := int(positions[len(c.replicas.bySlot)])
+	c.slotPositions, batch.Runs = positions, slices.Grow(batch.Runs, runCount)[:runCount]
 	for index := range batch.appends {
 		if a := &batch.appends[index]; a.isForStore() {
 			batch.Runs[positions[a.slot]] = batch.getRun(a)
@@ -165,9 +160,9 @@ func (b *Batch) prefetchStreams() {
 
 // collectTasks adds the drops and installations whose replica has no unapplied entry. At most one
 // installation is unfinished, because a shard stays out of service until its whole batch has finished.
-func (m *Machine) collectTasks(batch *Batch) {
-	canInstall := !m.pipelines.hasUnfinishedInstall()
-	for _, replica := range m.replicas.all {
+func (c *committer) collectTasks(batch *Batch) {
+	canInstall := !c.pipelines.hasUnfinishedInstall()
+	for _, replica := range c.replicas.all {
 		switch {
 		case !replica.isAwaitingTask():
 		case replica.state == stateDropping:
@@ -177,19 +172,19 @@ func (m *Machine) collectTasks(batch *Batch) {
 				batch.Drops = append(batch.Drops, replica.slot.shard())
 			}
 		case canInstall:
-			batch.Installs, canInstall = append(batch.Installs, m.startInstall(replica)), false
+			batch.Installs, canInstall = append(batch.Installs, c.snapshotter.startInstall(replica)), false
 		}
 	}
 }
 
 // Commit records that a batch's Record is durable. After a failure to perform any part of a
 // batch, the Machine must receive no input but Stop.
-func (m *Machine) Commit(now time.Duration, batch *Batch) {
-	m.now = now
-	m.recordActivity()
-	m.pipelines.commit(now, batch)
-	m.log.recordCommit(batch.Location, len(batch.appends) > 0)
-	m.promise.recordDurable(batch.rejectBefore)
+func (c *committer) Commit(now time.Duration, batch *Batch) {
+	c.setNow(now)
+	c.recordActivity()
+	c.pipelines.commit(now, batch)
+	c.log.recordCommit(batch.Location, len(batch.appends) > 0)
+	c.reclaimer.promise.recordDurable(batch.rejectBefore)
 	for _, replica := range batch.created {
 		replica.isLogged = true
 	}
@@ -197,33 +192,33 @@ func (m *Machine) Commit(now time.Duration, batch *Batch) {
 	for _, appended := range batch.appends {
 		appended.stream.commit(appended.after, appended.through, batch.Location)
 		appended.stream.markAllDirty()
-		m.scheduleConfirmation(appended.stream, batch.pipeline)
+		c.sender.scheduleConfirmation(appended.stream, batch.pipeline)
 	}
 }
 
 // FinishBatch records that the oldest committed batch of its pipeline has been performed in full.
-func (m *Machine) FinishBatch(now time.Duration, batch *Batch) {
-	m.now = now
-	m.pipelines.finish(batch)
+func (c *committer) FinishBatch(now time.Duration, batch *Batch) {
+	c.setNow(now)
+	c.pipelines.finish(batch)
 	batch.prefetchStreams()
 	for _, appended := range batch.appends {
 		stream := appended.stream
 		stream.applied = appended.through
 		if stream.isFull() {
-			m.appliedCount += appended.through - appended.after
+			c.appliedCount += appended.through - appended.after
 		}
 		if !stream.replica.canAppend() {
-			m.pipelines.scheduleTasks()
+			c.pipelines.scheduleTasks()
 		} else if len(stream.outOfOrderRuns) > 0 {
-			m.drainReorderBuffer(stream)
+			c.sequencer.drainReorderBuffer(stream)
 		}
 	}
 	for _, snapshot := range batch.Installs {
-		m.finishInstall(snapshot)
+		c.snapshotter.finishInstall(snapshot)
 	}
 	if len(batch.dropped) > 0 {
-		m.replicas.remove(batch.dropped)
-		m.reconcileReplicas()
+		c.replicas.remove(batch.dropped)
+		c.configurator.reconcileReplicas()
 	}
-	m.writes.recordConfirmation()
+	c.writer.writes.recordConfirmation()
 }

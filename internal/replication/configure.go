@@ -3,81 +3,68 @@ package replication
 import (
 	"slices"
 
-	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
-	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
-// Configure makes the node follow a shard map and a catalog version. Both must be durable,
-// and the store must already know the catalog.
-func (m *Machine) Configure(shardMap *shardmap.Map, catalogVersion uint64) {
-	m.recordActivity()
-	m.shardMap, m.catalogVersion = shardMap, catalogVersion
-	m.reconcileReplicas()
-	for _, peer := range m.sessions.peers {
-		m.receiveHeldMessages(peer)
-	}
-}
-
-func (m *Machine) getMember(replica *replica) shardmap.Member {
-	return shardmap.Member{Node: m.options.Self, Kind: replica.slot.kind()}
+// configurator makes the replicas, their links and the sessions match the shard map.
+//
+// Membership changes are not logged: the map is durable, so after a crash the same comparison gives the same result.
+type configurator struct {
+	*nodeState
+	timekeeper   *timekeeper
+	diskVerifier *diskVerifier
+	prover       *prover
+	writer       *writer
+	snapshotter  *snapshotter
 }
 
 // reconcileReplicas creates, relinks and drops replicas until they match the shard map.
-func (m *Machine) reconcileReplicas() {
-	for _, replica := range m.replicas.all {
-		if !replica.isRemoved() && !m.isInMap(replica) {
-			m.dropReplica(replica)
+func (c *configurator) reconcileReplicas() {
+	for _, replica := range c.replicas.all {
+		if !replica.isRemoved() && !c.isInMap(replica) {
+			c.dropReplica(replica)
 		}
 	}
 	// A replica that is created again in one incarnation must not continue its former stream.
-	origin := stream.Origin(m.options.Random())
-	for id, layout := range m.shardMap.Shards {
-		if !layout.HasNode(m.options.Self) {
+	origin := stream.Origin(c.options.Random())
+	for id, layout := range c.shardMap.Shards {
+		if !layout.HasNode(c.options.Self) {
 			continue
 		}
 		for _, member := range layout.Members() {
-			if member.Node == m.options.Self {
-				m.configureReplica(newSlot(shard.ID(id), member.Kind), layout, origin)
+			if member.Node == c.options.Self {
+				c.configureReplica(newSlot(shard.ID(id), member.Kind), layout, origin)
 			}
 		}
 	}
-	m.sessions.indexLinks(m.replicas.all, len(m.shardMap.Shards))
-	m.time.configure(m.shardMap, m.options.Self, m.sessions.peers)
-	m.publishFreshness()
+	c.sessions.indexLinks(c.replicas.all, len(c.shardMap.Shards))
+	c.timekeeper.time.configure(c.shardMap, c.options.Self, c.sessions.peers)
+	c.prover.publishFreshness()
 }
 
 // wasMember is false for recovered data that no log record describes.
-func (m *Machine) wasMember(replica *replica) bool {
-	return int(replica.slot.shard()) < len(m.shardMap.Shards) && (replica.pairs != nil || replica.isLogged)
+func (c *configurator) wasMember(replica *replica) bool {
+	return int(replica.slot.shard()) < len(c.shardMap.Shards) && (replica.pairs != nil || replica.isLogged)
 }
 
 // isInMap is false for a replica of an earlier membership.
-func (m *Machine) isInMap(replica *replica) bool {
-	if !m.wasMember(replica) {
+func (c *configurator) isInMap(replica *replica) bool {
+	if !c.wasMember(replica) {
 		return false
 	}
-	layout, member := m.shardMap.Shards[replica.slot.shard()], m.getMember(replica)
+	layout, member := c.shardMap.Shards[replica.slot.shard()], c.getMember(replica)
 	return slices.Contains(layout.Members(), member) && layout.JoinEpoch(member) == replica.joinEpoch
 }
 
-// isAwaitingRecreation reports whether a replica is being dropped while the shard map has its slot in an active pair.
-// Such a replica has no links, and the one that replaces it starts empty.
-func (m *Machine) isAwaitingRecreation(replica *replica) bool {
-	id, member := replica.slot.shard(), m.getMember(replica)
-	return replica.isRemoved() && int(id) < len(m.shardMap.Shards) &&
-		slices.ContainsFunc(m.shardMap.Shards[id].ActivePairs(), func(pair shardmap.Pair) bool { return pair.Contains(member) })
-}
-
-func (m *Machine) configureReplica(slot slot, layout shardmap.Replicas, origin stream.Origin) {
-	replica := m.replicas.find(slot)
+func (c *configurator) configureReplica(slot slot, layout shardmap.Replicas, origin stream.Origin) {
+	replica := c.replicas.find(slot)
 	if replica == nil {
-		replica = m.replicas.findOrCreate(slot)
-		replica.joinEpoch = layout.JoinEpoch(m.getMember(replica))
-		m.pipelines.logReplica(replica, replicaCreated)
-		batch := m.pipelines.getNext(PipelineLive)
+		replica = c.replicas.findOrCreate(slot)
+		replica.joinEpoch = layout.JoinEpoch(c.getMember(replica))
+		c.pipelines.logReplica(replica, replicaCreated)
+		batch := c.pipelines.getNext(PipelineLive)
 		batch.created = append(batch.created, replica)
 	}
 	if replica.isRemoved() || replica.pairs != nil && replica.layout.Epoch == layout.Epoch {
@@ -87,15 +74,15 @@ func (m *Machine) configureReplica(slot slot, layout shardmap.Replicas, origin s
 		replica.origin = origin
 	}
 	replica.layout = layout
-	replica.isActive = replica.isFull() && slices.Contains(layout.Full, m.options.Self)
+	replica.isActive = replica.isFull() && slices.Contains(layout.Full, c.options.Self)
 	replica.reclaim.candidate = 0
-	m.configurePairs(replica)
-	m.configureSeals(replica)
-	m.setLinks(replica, m.buildLinks(replica))
+	c.prover.configurePairs(replica)
+	c.configureSeals(replica)
+	c.setLinks(replica, c.buildLinks(replica))
 }
 
-func (m *Machine) buildLinks(replica *replica) (links []*link) {
-	layout, self := replica.layout, m.getMember(replica)
+func (c *configurator) buildLinks(replica *replica) (links []*link) {
+	layout, self := replica.layout, c.getMember(replica)
 	activePairCount := len(layout.ActivePairs())
 	for _, member := range layout.Members() {
 		isFull := member.Kind == shardmap.KindFull
@@ -106,7 +93,7 @@ func (m *Machine) buildLinks(replica *replica) (links []*link) {
 		isActiveFull := isFull && slices.Contains(layout.Full, member.Node)
 		isNextFull := isFull && layout.Next != nil && slices.Contains(layout.Next.Full, member.Node)
 		links = append(links, &link{
-			replica: replica, index: len(links), peer: m.sessions.findOrCreate(m.now, member.Node), member: member,
+			replica: replica, index: len(links), peer: c.sessions.findOrCreate(c.now, member.Node), member: member,
 			joinEpoch: max(replica.joinEpoch, layout.JoinEpoch(member)), pairIndex: pairIndex,
 			canAcknowledge: pairIndex >= 0 && pairIndex < activePairCount,
 			isActiveFull:   isActiveFull,
@@ -117,7 +104,7 @@ func (m *Machine) buildLinks(replica *replica) (links []*link) {
 }
 
 // setLinks replaces a replica's links, and restarts the sessions that carry their positions.
-func (m *Machine) setLinks(replica *replica, links []*link) {
+func (c *configurator) setLinks(replica *replica, links []*link) {
 	for _, link := range slices.Concat(replica.links, links) {
 		link.peer.restartSession()
 	}
@@ -143,31 +130,27 @@ func (m *Machine) setLinks(replica *replica, links []*link) {
 
 // dropReplica stops a replica. The maintenance pipeline removes its data once its entries are applied and handed off.
 // The drop needs no log record: after a crash, the shard map causes it again.
-func (m *Machine) dropReplica(replica *replica) {
-	if hasEntries := m.wasMember(replica) && !replica.isLogCovered(nil); hasEntries {
+func (c *configurator) dropReplica(replica *replica) {
+	if hasEntries := c.wasMember(replica) && !replica.isLogCovered(nil); hasEntries {
 		replica.enterState(stateHandingOff)
 	} else {
 		replica.enterState(stateDropping)
 	}
 	replica.seals = nil
-	m.setLinks(replica, nil)
-	m.clearUnverified(replica)
-	m.withdrawAcknowledgements(replica)
+	c.setLinks(replica, nil)
+	c.diskVerifier.clearUnverified(replica)
+	c.writer.withdrawAcknowledgements(replica)
 	if snapshot := replica.snapshot; snapshot != nil && snapshot.downloadedAt != 0 && !replica.isInBatch {
-		m.discardSnapshot(snapshot)
+		c.snapshotter.discardSnapshot(snapshot)
 	}
-	m.pipelines.scheduleTasks()
+	c.pipelines.scheduleTasks()
 }
 
-// withdrawAcknowledgements makes the outcome of a dropped replica's ops unknown in the replies that still wait for the clocks of peers.
-// Its pair may have been removed long before, so that no freshness proof covers them.
-func (m *Machine) withdrawAcknowledgements(replica *replica) {
-	for _, write := range m.writes.delayed {
-		for index := 0; index < len(write.Ops) && replica.isFull() && !write.NeedsPreparation; index++ {
-			isSameOp := func(failure storageapi.WriteFailure) bool { return failure.Index == index }
-			if write.Ops[index].Shard == replica.slot.shard() && !slices.ContainsFunc(write.Reply.Failures, isSameOp) {
-				write.Reply.Failures = append(write.Reply.Failures, storageapi.WriteFailure{Index: index, Unknown: true, Code: api.CodeOutcomeUnknown})
-			}
-		}
+// dropDivergedReplicas changes the links, so it follows the handling of a whole message.
+func (c *configurator) dropDivergedReplicas() {
+	if c.diskVerifier.takeDivergence() {
+		// With a new incarnation, peers stop waiting for the positions that the replicas have reported.
+		c.renewIncarnation()
+		c.reconcileReplicas()
 	}
 }

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +16,14 @@ const (
 	// minStaleLag is the lag that a shard reports while it is stale for a reason other than the age of its proof.
 	minStaleLag = StaleAfter + time.Millisecond
 )
+
+// fenceSet holds the fences in progress. Fence explains them.
+type fenceSet struct {
+	*nodeState
+	prover *prover
+
+	fences []*Fence
+}
 
 // Fence keeps a region from missing an immediate write that one of its routers has had to send to another region.
 //
@@ -52,11 +59,11 @@ type requiredProof struct {
 }
 
 // BeginFence starts a fence, which appears in Actions.Fences when it has ended.
-func (m *Machine) BeginFence(now time.Duration, fence *Fence) {
-	m.now = now
+func (f *fenceSet) BeginFence(now time.Duration, fence *Fence) {
+	f.setNow(now)
 	fence.startedAt = now
 	for id := range fence.Shards.All() {
-		replica := m.replicas.find(newSlot(id, shardmap.KindFull))
+		replica := f.replicas.find(newSlot(id, shardmap.KindFull))
 		if replica == nil {
 			continue
 		}
@@ -67,77 +74,48 @@ func (m *Machine) BeginFence(now time.Duration, fence *Fence) {
 		}
 		fence.pending = append(fence.pending, fenced)
 	}
-	m.fences = append(m.fences, fence)
+	f.fences = append(f.fences, fence)
 }
 
-func (m *Machine) advanceFences() {
-	m.fences = slices.DeleteFunc(m.fences, func(fence *Fence) bool {
-		m.recordActivity()
-		m.pipelines.scheduleCommit(m.now, 0)
-		fence.pending = slices.DeleteFunc(fence.pending, func(fenced fencedReplica) bool { return m.advanceFence(fence, fenced) })
+func (f *fenceSet) advanceFences() {
+	f.fences = slices.DeleteFunc(f.fences, func(fence *Fence) bool {
+		f.recordActivity()
+		f.pipelines.scheduleCommit(f.now, 0)
+		fence.pending = slices.DeleteFunc(fence.pending, func(fenced fencedReplica) bool { return f.advanceFence(fence, fenced) })
 		if len(fence.pending) == 0 {
-			m.actions.Fences = append(m.actions.Fences, fence)
+			f.actions.Fences = append(f.actions.Fences, fence)
 		}
 		return len(fence.pending) == 0
 	})
 }
 
+func (f *fenceSet) stopFences() {
+	f.actions.Fences, f.fences = append(f.actions.Fences, f.fences...), nil
+}
+
 // advanceFence reports whether the fence has ended for one replica.
-func (m *Machine) advanceFence(fence *Fence, fenced fencedReplica) bool {
+func (f *fenceSet) advanceFence(fence *Fence, fenced fencedReplica) bool {
 	replica, required := fenced.replica, &fenced.replica.required
-	if replica.currentAsOf >= fence.startedAt || m.hasAppliedTargets(fenced.barrier) {
+	if replica.currentAsOf >= fence.startedAt || f.hasAppliedTargets(fenced.barrier) {
 		return true
 	}
-	isServiceDeferred := m.now < required.serviceDueAt
-	if (required.isCurrent || isServiceDeferred) && m.now < fence.startedAt+fenceTimeout {
+	isServiceDeferred := f.now < required.serviceDueAt
+	if (required.isCurrent || isServiceDeferred) && f.now < fence.startedAt+fenceTimeout {
 		return false
 	}
 	required.asOf = max(required.asOf, fence.startedAt)
 	if required.isCurrent {
-		m.publishFreshness()
+		f.prover.publishFreshness()
 	}
-	return m.now >= required.staleSince+storageapi.ServingLease
+	return f.now >= required.staleSince+storageapi.ServingLease
 }
 
-// deferService reports whether a replica that has caught up must stay out of service, because it would be stale.
-// Routers divert writes until it is in service, so its first proof is older than their last fence. While
-// it is deferred, fences wait for their targets instead of raising asOf, and the next proof covers that.
-func (m *Machine) deferService(replica *replica) bool {
-	required := &replica.required
-	required.serviceDueAt = cmp.Or(required.serviceDueAt, m.now+maxServiceDelay)
-	return replica.currentAsOf < required.asOf && m.now < required.serviceDueAt
-}
-
-// hasAppliedTargets is advanceBarrier without its exceptions for a member that is silent or has left.
+// hasAppliedTargets is barrier.advance without its exceptions for a member that is silent or has left.
 // An origin that has restarted since the write may lack it, so its positions count only once it has synchronized.
-func (m *Machine) hasAppliedTargets(barrier *barrier) bool {
+func (f *fenceSet) hasAppliedTargets(barrier *barrier) bool {
 	if barrier == nil || !barrier.hasTargets && !barrier.link.isMemberSynchronized() {
 		return false
 	}
-	m.advanceBarrier(barrier, false)
+	barrier.advance(f.nodeState, false)
 	return barrier.hasTargets && len(barrier.targets) == 0
-}
-
-// requireProofsAfterPause runs before each publication.
-func (m *Machine) requireProofsAfterPause() {
-	if m.publishedAt != 0 && m.now > m.publishedAt+storageapi.ServingLease {
-		for _, replica := range m.replicas.all {
-			replica.required.asOf = m.now
-		}
-	}
-	m.publishedAt = m.now
-}
-
-// applyRequiredProof returns the proof to publish instead of proof, and records whether the replica is then current.
-func (m *Machine) applyRequiredProof(replica *replica, proof time.Duration) time.Duration {
-	required := &replica.required
-	if proof < required.asOf {
-		proof = min(proof, m.now-minStaleLag)
-	}
-	isCurrent := replica.isInService() && m.now-proof <= StaleAfter
-	if required.isCurrent && !isCurrent {
-		required.staleSince = m.now
-	}
-	required.isCurrent = isCurrent
-	return proof
 }

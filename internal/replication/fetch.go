@@ -19,6 +19,16 @@ const (
 // maxFetchedBatchSize is the size in bytes of a batch beyond which a reply is dropped, to be fetched again.
 const maxFetchedBatchSize = 64 << 20
 
+// fetcher closes the gaps that pushes leave.
+//
+// A push is sent once and may be lost, and none reaches a node that is away. So a replica compares its positions with those
+// that the members report, and asks any of them for the ranges that are overdue. Its state is in each peer's fetches.
+type fetcher struct {
+	*nodeState
+	sequencer   *sequencer
+	snapshotter *snapshotter
+}
+
 // Fetch asks one peer for log entries. A peer has at most one in flight for each kind of replica.
 type Fetch struct {
 	From    shardmap.NodeID
@@ -61,96 +71,89 @@ func (r *replica) markOverdue() {
 
 // SetMergeWidth sets the number of shards of a backlog that the driver applies in parallel.
 // A full reply holds about one, so a batch collects that many.
-func (m *Machine) SetMergeWidth(width int) { m.pipelines.setBulkWidth(width) }
-
-// SetCopyLimit sets the number of snapshots in progress at which a replica that has never been complete requests none.
-// At 0 it fetches no entries either.
-func (m *Machine) SetCopyLimit(limit int) { m.copyLimit = limit }
-
-// mayCopy is false for a replica that has never been complete, while the node has no room for another shard.
-func (m *Machine) mayCopy(replica *replica) bool { return replica.isInitialized || m.copyLimit > 0 }
+func (c *committer) SetMergeWidth(width int) { c.pipelines.setBulkWidth(width) }
 
 // canFetch reports whether the replica, which may be nil, can append fetched entries. The record that created it must precede them in the log.
 func (r *replica) canFetch() bool { return r.canAppend() && r.isLogged }
 
-func (m *Machine) hasBulkCapacity() bool {
-	next := m.pipelines.getNext(PipelineBulk)
-	if len(next.Record) < m.options.FetchSize {
+func (f *fetcher) hasBulkCapacity() bool {
+	next := f.pipelines.getNext(PipelineBulk)
+	if len(next.Record) < f.options.FetchSize {
 		return true
 	}
-	replyCount := max(next.fullReplyCount, len(next.Record)/(2*m.options.FetchSize))
-	for _, peer := range m.sessions.peers {
+	replyCount := max(next.fullReplyCount, len(next.Record)/(2*f.options.FetchSize))
+	for _, peer := range f.sessions.peers {
 		if peer.fetches[shardmap.KindFull] != nil {
 			replyCount++
 		}
 	}
-	return replyCount < m.pipelines.getWidth(PipelineBulk) && len(next.Record) < maxFetchedBatchSize/2
+	return replyCount < f.pipelines.getWidth(PipelineBulk) && len(next.Record) < maxFetchedBatchSize/2
 }
 
 // planFetches requests every missing range for which a source is idle.
-func (m *Machine) planFetches() {
-	firstNew := len(m.actions.Fetches)
-	hasBulkCapacity := m.hasBulkCapacity()
+func (f *fetcher) planFetches() {
+	firstNew := len(f.actions.Fetches)
+	hasBulkCapacity := f.hasBulkCapacity()
 	var batched shard.Set
-	appends := m.pipelines.getNext(PipelineBulk).appends
+	appends := f.pipelines.getNext(PipelineBulk).appends
 	for index := range appends {
 		batched.Add(appends[index].slot.shard())
 	}
 	// Packs answer the first ranges of a fetch, and a batch of different shards is applied in parallel.
-	m.planReplicaFetches(hasBulkCapacity, func(id shard.ID) bool { return !batched.Contains(id) })
+	f.planReplicaFetches(hasBulkCapacity, func(id shard.ID) bool { return !batched.Contains(id) })
 	if !batched.IsEmpty() {
-		m.planReplicaFetches(hasBulkCapacity, batched.Contains)
+		f.planReplicaFetches(hasBulkCapacity, batched.Contains)
 	}
-	for _, fetch := range m.actions.Fetches[firstNew:] {
+	for _, fetch := range f.actions.Fetches[firstNew:] {
 		fetch.Body = append(codec.AppendUvarint([]byte{wireVersion}, len(fetch.streams)), fetch.intervals...)
 	}
 }
 
-func (m *Machine) planReplicaFetches(hasBulkCapacity bool, isSelected func(shard.ID) bool) {
+func (f *fetcher) planReplicaFetches(hasBulkCapacity bool, isSelected func(shard.ID) bool) {
 	rotation := 0
-	for _, replica := range m.replicas.all {
+	for _, replica := range f.replicas.all {
 		if replica.isFull() {
 			rotation++
 		}
 		switch {
 		case !replica.canFetch() || !isSelected(replica.slot.shard()):
 		case !replica.isFull():
-			m.planLogFetches(replica)
-		case hasBulkCapacity && replica.snapshot == nil && m.mayCopy(replica):
-			m.planFullFetches(replica, rotation)
+			f.planLogFetches(replica)
+		case hasBulkCapacity && replica.snapshot == nil && f.snapshotter.mayCopy(replica):
+			f.planFullFetches(replica, rotation)
 		}
 	}
 }
 
 // planLogFetches copies every entry above the watermark from a partner that needs this log replica.
-func (m *Machine) planLogFetches(replica *replica) {
+func (f *fetcher) planLogFetches(replica *replica) {
 	for _, link := range replica.links {
-		if link.pairIndex < 0 || m.pipelines.isLiveFull() {
+		if link.pairIndex < 0 || f.pipelines.isLiveFull() {
 			continue
 		}
 		for _, stream := range replica.streams {
 			remote := stream.remotes[link.index]
 			if remote.base > stream.appended {
-				m.appendWatermark(stream, remote.base)
+				f.sequencer.appendWatermark(stream, remote.base)
 			}
 			isNeeded := link.status.usesLog && link.isAheadIn(stream)
-			if isNeeded && !stream.isFetching && m.isReachable(link.peer) {
-				m.addToFetch(link, stream, PipelineLive)
+			if isNeeded && !stream.isFetching && f.isReachable(link.peer) {
+				f.addToFetch(link, stream, PipelineLive)
 			}
 		}
 	}
 }
 
-func (m *Machine) planFullFetches(replica *replica, rotation int) {
+func (f *fetcher) planFullFetches(replica *replica, rotation int) {
 	var previous *link
 	for _, stream := range replica.streams {
 		if stream.appended >= stream.overdue || stream.isFetching || stream.heldSet != nil {
 			continue
 		}
-		if source := m.chooseSource(stream, previous); source != nil {
+		if source := f.chooseSource(stream, previous); source != nil {
 			previous = source
-			m.addToFetch(source, stream, PipelineBulk)
-		} else if (replica.isInitialized || m.downloadCount < m.copyLimit) && m.requestSnapshot(stream, rotation) {
+			f.addToFetch(source, stream, PipelineBulk)
+		} else if f.snapshotter.requestSnapshot(stream, rotation) {
 			return
 		}
 	}
@@ -159,11 +162,11 @@ func (m *Machine) planFullFetches(replica *replica, rotation int) {
 // chooseSource returns the reachable member whose log holds most of the overdue entries.
 // Among equals it prefers a full replica, then one that has packs, then the source of the shard's previous
 // stream, since only different shards are applied in parallel, then the least loaded, then the nearest.
-func (m *Machine) chooseSource(stream *streamState, previous *link) (best *link) {
+func (f *fetcher) chooseSource(stream *streamState, previous *link) (best *link) {
 	var bestScore uint64
 	for index, link := range stream.replica.links {
 		remote := stream.remotes[index]
-		if remote.base > stream.appended || remote.committed <= stream.appended || !m.isReachable(link.peer) {
+		if remote.base > stream.appended || remote.committed <= stream.appended || !f.isReachable(link.peer) {
 			continue
 		}
 		score := 8 * min(remote.committed, stream.overdue)
@@ -203,52 +206,52 @@ func pickLink(candidates []*link, rotation int) *link {
 }
 
 // addToFetch adds a stream to the source's next fetch, unless one is in flight.
-func (m *Machine) addToFetch(source *link, stream *streamState, pipeline Pipeline) {
+func (f *fetcher) addToFetch(source *link, stream *streamState, pipeline Pipeline) {
 	peer, kind := source.peer, source.replica.slot.kind()
 	if peer.fetches[kind] == nil {
-		peer.fetches[kind] = &Fetch{From: peer.id, Timeout: peer.fetchTimeout, Pipeline: pipeline, peer: peer, kind: kind, epoch: m.shardMap.Epoch, sentAt: m.now}
-		m.actions.Fetches = append(m.actions.Fetches, peer.fetches[kind])
+		peer.fetches[kind] = &Fetch{From: peer.id, Timeout: peer.fetchTimeout, Pipeline: pipeline, peer: peer, kind: kind, epoch: f.shardMap.Epoch, sentAt: f.now}
+		f.actions.Fetches = append(f.actions.Fetches, peer.fetches[kind])
 	}
 	if fetch := peer.fetches[kind]; fetch.Body == nil {
 		fetch.streams, stream.isFetching = append(fetch.streams, stream), true
-		fetch.ordersSets = fetch.ordersSets || m.ordersSets(stream.replica)
+		fetch.ordersSets = fetch.ordersSets || stream.replica.ordersSets(f.now)
 		fetch.intervals = interval{source.getKey(), stream.origin, stream.appended, stream.remotes[source.index].committed}.appendTo(fetch.intervals)
 	}
 }
 
 // FinishFetch appends the runs that a fetch returned, and does not keep them.
 // After a failure runs is empty, and the next tick tries again.
-func (m *Machine) FinishFetch(now time.Duration, fetch *Fetch, runs []Run) {
-	m.now = now
+func (f *fetcher) FinishFetch(now time.Duration, fetch *Fetch, runs []Run) {
+	f.setNow(now)
 	if peer := fetch.peer; peer.fetches[fetch.kind] == fetch {
 		fetch.release()
 		peer.mayHavePacks = len(runs) > 0 && runs[0].isPacked && peer.mayHavePacks
 		peer.fetchTimeout = min(max(2*(now-fetch.sentAt), minFetchTimeout), maxFetchTimeout)
 	}
-	batch := m.pipelines.getNext(fetch.Pipeline)
+	batch := f.pipelines.getNext(fetch.Pipeline)
 	if len(batch.Record) > maxFetchedBatchSize {
 		return
 	}
-	if measureRuns(runs) >= m.options.FetchSize {
+	if measureRuns(runs) >= f.options.FetchSize {
 		// A large backlog fills every batch. Growing in steps would fault in the pages of each.
-		batch.Record = codec.Grow(batch.Record, (m.pipelines.getWidth(fetch.Pipeline)+1)*m.options.FetchSize-len(batch.Record))
+		batch.Record = codec.Grow(batch.Record, (f.pipelines.getWidth(fetch.Pipeline)+1)*f.options.FetchSize-len(batch.Record))
 		batch.fullReplyCount++
 	}
 	batch.Record = reserveRuns(batch.Record, runs)
 	for index := range runs {
 		run := &runs[index]
-		replica := m.replicas.find(run.slot)
+		replica := f.replicas.find(run.slot)
 		// After a change of layout the source may no longer be a member.
 		if !replica.canFetch() || run.slot.kind() != fetch.kind || replica.layout.Epoch > fetch.epoch {
 			continue
 		}
 		stream := replica.getStream(run.origin)
-		if m.tryAppendOrdered(stream, run, fetch.Pipeline) {
-			m.drainReorderBuffer(stream)
-			m.needsFetchPlan = true
+		if f.sequencer.tryAppendOrdered(stream, run, fetch.Pipeline) {
+			f.sequencer.drainReorderBuffer(stream)
+			f.scheduleFetchPlan()
 		} else if stream.heldSet != nil {
 			run.unpack()
-			m.reorderBuffer.add(now, stream, *run)
+			f.sequencer.reorderBuffer.add(now, stream, *run)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -19,7 +20,8 @@ func TestFloorPrecedesEveryPossibleAcknowledgement(t *testing.T) {
 		"no proof":     {&Freshness{}, 0, 24 * time.Hour, api.MaxOpIDAhead + maxClockDifference},
 		"near horizon": {proof, time.Minute, 20 * time.Second, 20 * time.Second},
 	} {
-		machine := Machine{now: time.Hour + testCase.proofAge, promise: promise{rejectBefore: physical.Add(-testCase.horizonAge).UnixMilli()}}
+		machine := New(Options{Random: rand.Uint64})
+		machine.now, machine.promise = time.Hour+testCase.proofAge, promise{rejectBefore: physical.Add(-testCase.horizonAge).UnixMilli()}
 		floor := machine.computeFloor(&Op{IdentityTime: physical.UnixMilli()}, physical, testCase.freshness)
 		if age := physical.Sub(time.UnixMilli(floor)); age != testCase.expectedAge {
 			t.Errorf("%s: the floor is %v old, expected %v", name, age, testCase.expectedAge)

@@ -1,14 +1,11 @@
 package replication
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
-	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
@@ -20,6 +17,22 @@ const (
 	// maxHandoffSize is the target size in bytes of the entries of one call.
 	maxHandoffSize = 256 << 10
 )
+
+// departures empties the replicas that have left the shard map, or whose disk has diverged.
+//
+// Such a replica's log may hold the only copy of an acknowledged write, and no member fetches from it any more. So it
+// pushes the log itself, and is dropped only once two active full replicas have held all of it at the same time:
+//
+//	Handoff      offers each stream to each active full replica
+//	Salvage      moves what can still be merged to a new stream, if a receiver has refused the old one for good
+//	relocation   copies the entries to the end of the log, so that a long handoff does not prevent truncation
+type departures struct {
+	*nodeState
+	logRetainer *logRetainer
+
+	relocation   *relocation // Nil unless one is in progress.
+	salvageReads []salvageRead
+}
 
 // Handoff is one call from a replica that has left the shard map to an active full replica.
 // A seal does not make the call redundant; see shardmap.FormerPair.
@@ -35,6 +48,12 @@ type Handoff struct {
 
 // Encode returns the body for the receiver's ReceiveHandoff, given the runs read for Plan.
 func (h *Handoff) Encode(runs []Run) []byte { return AppendRuns(h.header, runs) }
+
+// replicaDeparture is the progress of a replica in stateHandingOff. Only departures and the methods of replicaDeparture change its fields.
+type replicaDeparture struct {
+	handoffTargets []*handoffTarget
+	salvages       []*salvageState
+}
 
 // handoffTarget is a removed replica's view of one active full replica.
 type handoffTarget struct {
@@ -53,7 +72,7 @@ func (r *replica) isLogCovered(positions stream.Vector) bool {
 	return !slices.ContainsFunc(r.streams, func(s *streamState) bool { return s.getHandoffEnd() > max(s.floor, positions.Get(s.origin)) })
 }
 
-func (r *replica) getHandoffTarget(node shardmap.NodeID) *handoffTarget {
+func (d *departures) getHandoffTarget(r *replica, node shardmap.NodeID) *handoffTarget {
 	index := slices.IndexFunc(r.handoffTargets, func(target *handoffTarget) bool { return target.node == node })
 	if index < 0 {
 		index, r.handoffTargets = len(r.handoffTargets), append(r.handoffTargets, &handoffTarget{replica: r, node: node})
@@ -63,27 +82,27 @@ func (r *replica) getHandoffTarget(node shardmap.NodeID) *handoffTarget {
 
 // advanceHandoff allows the drop once two active full replicas have held the whole log at the same time.
 // If the drop is what lets this node become one of them, a single holder is enough while no other answers.
-func (m *Machine) advanceHandoff(replica *replica) {
+func (d *departures) advanceHandoff(replica *replica) {
 	if replica.hasUnapplied() {
 		return
 	}
-	m.advanceSalvages(replica)
+	d.advanceSalvages(replica)
 	var targets []*handoffTarget
-	full, hasTwoHolders := m.shardMap.Shards[replica.slot.shard()].Full, false
+	full, hasTwoHolders := d.shardMap.Shards[replica.slot.shard()].Full, false
 	for _, node := range full {
-		target := replica.getHandoffTarget(node)
+		target := d.getHandoffTarget(replica, node)
 		hasTwoHolders = hasTwoHolders || slices.ContainsFunc(targets, target.hasHeldWith)
 		targets = append(targets, target)
 	}
-	isRejoining := replica.isFull() && slices.Contains(full, m.options.Self)
+	isRejoining := replica.isFull() && slices.Contains(full, d.options.Self)
 	if hasTwoHolders || isRejoining && hasSoleHolder(targets) {
 		replica.enterState(stateDropping)
-		m.pipelines.scheduleTasks()
+		d.pipelines.scheduleTasks()
 		return
 	}
 	for _, target := range targets {
-		if !target.isCalling && m.now >= target.retryAt {
-			m.startHandoff(target)
+		if !target.isCalling && d.now >= target.retryAt {
+			d.startHandoff(target)
 		}
 	}
 }
@@ -98,10 +117,10 @@ func hasSoleHolder(targets []*handoffTarget) bool {
 	return len(answering) == 1 && answering[0].heldSince > 0
 }
 
-func (m *Machine) startHandoff(target *handoffTarget) {
+func (d *departures) startHandoff(target *handoffTarget) {
 	id := target.replica.slot.shard()
-	handoff := &Handoff{To: target.node, Plan: ReadPlan{Size: min(m.options.FetchSize, maxHandoffSize)}, target: target, sentAt: m.now}
-	handoff.header = codec.AppendUvarint(codec.AppendUvarint([]byte{wireVersion}, m.shardMap.Epoch), m.catalogVersion)
+	handoff := &Handoff{To: target.node, Plan: ReadPlan{Size: min(d.options.FetchSize, maxHandoffSize)}, target: target, sentAt: d.now}
+	handoff.header = codec.AppendUvarint(codec.AppendUvarint([]byte{wireVersion}, d.shardMap.Epoch), d.catalogVersion)
 	handoff.header = codec.AppendUvarint(codec.AppendUvarint(handoff.header, target.replica.slot), target.replica.joinEpoch)
 	for _, stream := range target.replica.streams {
 		after, through := target.positions.Get(stream.origin), stream.committed
@@ -112,12 +131,12 @@ func (m *Machine) startHandoff(target *handoffTarget) {
 			handoff.Plan.add(stream, newSlot(id, shardmap.KindFull), after, min(through, stream.getHandoffEnd()))
 		}
 	}
-	target.isCalling, m.actions.Handoffs = true, append(m.actions.Handoffs, handoff)
+	target.isCalling, d.actions.Handoffs = true, append(d.actions.Handoffs, handoff)
 }
 
 // FinishHandoff ends a call, and does not keep reply. After a failure reply is empty.
-func (m *Machine) FinishHandoff(now time.Duration, handoff *Handoff, reply []byte) {
-	m.now = now
+func (d *departures) FinishHandoff(now time.Duration, handoff *Handoff, reply []byte) {
+	d.setNow(now)
 	target := handoff.target
 	received, err := decodeHandoffReply(reply)
 	target.isCalling, target.hasReply, target.positions = false, err == nil, received.committed
@@ -128,7 +147,7 @@ func (m *Machine) FinishHandoff(now time.Duration, handoff *Handoff, reply []byt
 		// A gap is permanent only if this log cannot fill it either.
 		position, refusal := received.committed.Get(stream.origin), received.refusals.Get(stream.origin)
 		if refusal == refusalExpired || refusal == refusalGap && position < stream.floor {
-			m.beginSalvage(stream, position, received.rejectBefore)
+			d.beginSalvage(stream, position, received.rejectBefore)
 		}
 	}
 	target.heldAsOf = handoff.sentAt
@@ -164,96 +183,4 @@ func decodeHandoffReply(data []byte) (handoffReply, error) {
 		return handoffReply{}, err
 	}
 	return reply, nil
-}
-
-// ReceiveHandoff appends the entries in the body of a Handoff, which it does not keep, and returns the reply.
-func (m *Machine) ReceiveHandoff(from shardmap.NodeID, body []byte) ([]byte, error) {
-	reader := codec.NewReader(body)
-	readVersion(reader)
-	epoch, catalogVersion, senderSlot, joinEpoch := reader.Uvarint(), reader.Uvarint(), slot(reader.Bounded(maxSlot)), reader.Uvarint()
-	runs, err := DecodeRuns(nil, reader.Raw(reader.Len()))
-	err = cmp.Or(reader.Err(), err)
-	if err != nil {
-		return nil, fmt.Errorf("decode handoff from %s: %w", from, err)
-	}
-	isAhead := epoch > m.shardMap.Epoch || catalogVersion > m.catalogVersion
-	if isAhead {
-		m.actions.Refresh = from
-	}
-	replica := m.replicas.find(newSlot(senderSlot.shard(), shardmap.KindFull))
-	if isAhead || !replica.canAppend() || !replica.isActive {
-		return nil, ErrShardUnavailable
-	}
-	sender := shardmap.Join{Member: shardmap.Member{Node: from, Kind: senderSlot.kind()}, Epoch: joinEpoch}
-	isAwaited := m.shardMap.Shards[senderSlot.shard()].HasFormerMember(sender)
-	reply := handoffReply{committed: replica.getCommitted(), rejectBefore: m.promise.rejectBefore}
-	if isAwaited {
-		reply.rejectBefore = 0 // A salvage can merge entries of any age.
-	}
-	mayAdmit := replica.canAdmitHandoff(sender.Member)
-	for index := 0; index < len(runs) && mayAdmit && !m.pipelines.isLiveFull(); index++ {
-		runs[index].slot = replica.slot
-		reply.refusals.Advance(runs[index].origin, m.admitRun(replica.getStream(runs[index].origin), runs[index], sender, isAwaited))
-	}
-	return reply.encode(), nil
-}
-
-// canAdmitHandoff reports whether the replica has heard from a peer, before which rejectBefore and the shard map may be those of an old disk.
-// Serving cannot be required: if sender has rejoined the shard, the replica may be waiting for its drop.
-// A rejoined sender may be the only other full replica, so any other member then counts as that peer.
-func (r *replica) canAdmitHandoff(sender shardmap.Member) bool {
-	hasRejoined := sender.Kind == shardmap.KindFull && slices.Contains(r.layout.Full, sender.Node)
-	hasOtherPeer := slices.ContainsFunc(r.links, func(l *link) bool { return l.member.Node != sender.Node })
-	isHeard := func(l *link) bool { return (l.isActiveFull || hasRejoined) && l.synchronizedAsOf > 0 }
-	return hasRejoined && !hasOtherPeer || slices.ContainsFunc(r.links, isHeard)
-}
-
-// admitRun appends a run's new entries. Unless reclamation has waited for the sender (isAwaited), it stops at the
-// first that needs an identity or tombstone below rejectBefore. It returns the reason if the stream has ended for good.
-func (m *Machine) admitRun(stream *streamState, run Run, sender shardmap.Join, isAwaited bool) (refusal uint64) {
-	isAtEnd := max(stream.appended, stream.getHighestRemote()) == stream.committed
-	if hasGap := run.after > stream.appended; hasGap && isAtEnd && m.hasAllEntries(stream.replica, sender.Member) {
-		return refusalGap
-	} else if hasGap {
-		return refusalNone
-	}
-	var op operation.Op
-	isLate := false
-	for entry, err := range run.Entries() {
-		if err != nil {
-			return refusalNone
-		}
-		if entry.Sequence > stream.appended && !m.options.canMerge(&op, &entry, m.promise.rejectBefore) {
-			isRecent := sender.Epoch == divergedJoinEpoch && m.followsLastPromise(stream.replica, &op, entry.Timestamp)
-			if (isAwaited || isRecent) && m.options.canMerge(&op, &entry, 0) {
-				isLate = true
-			} else if entry.Sequence-1 == stream.appended && isAtEnd {
-				return refusalExpired
-			} else if entry.Sequence-1 == stream.appended {
-				return refusalNone
-			} else {
-				run.trim(run.after, entry.Sequence-1)
-				break
-			}
-		}
-		m.clock.Observe(entry.Timestamp)
-	}
-	if m.tryAppendRun(stream, &run, PipelineLive) && isLate {
-		m.lateHandoff = probeTarget{stream, stream.appended}
-	}
-	return refusalNone
-}
-
-// hasAllEntries reports whether no member is expected to fill a gap in the replica's streams. If sender is a log replica
-// that is being recreated, a proof may be waiting for its handoff, so catching up with the full replicas is enough.
-func (m *Machine) hasAllEntries(replica *replica, sender shardmap.Member) bool {
-	isRecreated := sender.Kind == shardmap.KindLog && slices.Contains(replica.layout.Members(), sender)
-	isBehind := func(link *link) bool { return link.isFull() && !m.isGivenUp(link) && !m.isSynchronized(link) }
-	return m.now-replica.currentAsOf <= StaleAfter || isRecreated && !slices.ContainsFunc(replica.links, isBehind)
-}
-
-// hasUncommittedLateHandoff reports whether the committed positions omit an entry below rejectBefore.
-// The node then sends no status, on which a peer could base a reclamation.
-func (m *Machine) hasUncommittedLateHandoff() bool {
-	return m.lateHandoff.stream != nil && m.lateHandoff.stream.committed < m.lateHandoff.sequence
 }

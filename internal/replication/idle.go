@@ -12,8 +12,6 @@ const (
 	maxIdleLag = 2 * time.Second
 )
 
-func (m *Machine) recordActivity() { m.activeAt = m.now }
-
 // IsIdle reports whether the Machine has nothing to do but exchange heartbeats.
 func (m *Machine) IsIdle() bool { return m.now-m.activeAt > idleDelay }
 

@@ -33,28 +33,28 @@ func (m *Machine) CheckInvariants() error {
 
 func (m *Machine) checkPromises() error {
 	switch {
-	case m.promise.durableRejectBefore > m.promise.rejectBefore:
-		return fmt.Errorf("durableRejectBefore %d exceeds rejectBefore %d", m.promise.durableRejectBefore, m.promise.rejectBefore)
-	case m.promise.rejectBefore > m.clock.Last().UnixMilli():
-		return fmt.Errorf("rejectBefore %d exceeds the clock %d", m.promise.rejectBefore, m.clock.Last().UnixMilli())
+	case m.reclaimer.promise.durableRejectBefore > m.reclaimer.promise.rejectBefore:
+		return fmt.Errorf("durableRejectBefore %d exceeds rejectBefore %d", m.reclaimer.promise.durableRejectBefore, m.reclaimer.promise.rejectBefore)
+	case m.reclaimer.promise.rejectBefore > m.timekeeper.clock.Last().UnixMilli():
+		return fmt.Errorf("rejectBefore %d exceeds the clock %d", m.reclaimer.promise.rejectBefore, m.timekeeper.clock.Last().UnixMilli())
 	}
 	return nil
 }
 
 func (m *Machine) checkPendingWrites() error {
 	opCount := 0
-	for _, write := range m.writes.pending {
+	for _, write := range m.writer.writes.pending {
 		opCount += len(write.Ops)
 		unmet := write.conditions[write.metCount:]
 		if len(unmet) == 0 {
 			return fmt.Errorf("a pending write has met all of its %d conditions", len(write.conditions))
 		}
-		if !m.writes.hasConfirmation && unmet[0].isMet() {
+		if !m.writer.writes.hasConfirmation && unmet[0].isMet() {
 			return fmt.Errorf("position %d of stream %016x is confirmed, but hasConfirmation is unset", unmet[0].sequence, unmet[0].stream.origin)
 		}
 	}
-	if opCount != m.writes.pendingOps {
-		return fmt.Errorf("pendingOps is %d, but the pending writes have %d ops", m.writes.pendingOps, opCount)
+	if opCount != m.writer.writes.pendingOps {
+		return fmt.Errorf("pendingOps is %d, but the pending writes have %d ops", m.writer.writes.pendingOps, opCount)
 	}
 	return nil
 }
@@ -108,12 +108,12 @@ func (m *Machine) checkIndexes() error {
 		}
 	}
 	switch {
-	case snapshotCount > m.downloadCount:
-		return fmt.Errorf("downloadCount is %d, but %d replicas have a snapshot", m.downloadCount, snapshotCount)
-	case relayableSize > m.relayableSize || m.relayableSize > maxRelayableSize:
-		return fmt.Errorf("relayableSize is %d, expected from %d to %d", m.relayableSize, relayableSize, maxRelayableSize)
-	case slices.ContainsFunc(m.heldStreams, func(s *streamState) bool { return s.heldSet == nil }):
-		return fmt.Errorf("one of %d heldStreams has no heldSet", len(m.heldStreams))
+	case snapshotCount > m.snapshotter.downloadCount:
+		return fmt.Errorf("downloadCount is %d, but %d replicas have a snapshot", m.snapshotter.downloadCount, snapshotCount)
+	case relayableSize > m.relayer.relayableSize || m.relayer.relayableSize > maxRelayableSize:
+		return fmt.Errorf("relayableSize is %d, expected from %d to %d", m.relayer.relayableSize, relayableSize, maxRelayableSize)
+	case slices.ContainsFunc(m.sequencer.heldStreams, func(s *streamState) bool { return s.heldSet == nil }):
+		return fmt.Errorf("one of %d heldStreams has no heldSet", len(m.sequencer.heldStreams))
 	}
 	return nil
 }
@@ -194,8 +194,8 @@ func (m *Machine) checkProofs(replica *replica) error {
 		return fmt.Errorf("completeAsOf %v exceeds currentAsOf %v", replica.completeAsOf, replica.currentAsOf)
 	case replica.currentAsOf > 0 && !replica.isMapConfirmed:
 		return fmt.Errorf("currentAsOf is %v without isMapConfirmed", replica.currentAsOf)
-	case horizon > m.promise.durableRejectBefore:
-		return fmt.Errorf("the horizon %d exceeds durableRejectBefore %d", horizon, m.promise.durableRejectBefore)
+	case horizon > m.reclaimer.promise.durableRejectBefore:
+		return fmt.Errorf("the horizon %d exceeds durableRejectBefore %d", horizon, m.reclaimer.promise.durableRejectBefore)
 	}
 	for index := range replica.pairs {
 		switch state := &replica.pairs[index]; {
@@ -231,7 +231,7 @@ func (m *Machine) checkStream(s *streamState) error {
 		return fmt.Errorf("measured is %d and awaited %d, expected measured <= awaited <= appended", s.measured, s.awaited)
 	case s.relayableRun.count > 0 && s.relayableRun.lastSequence() > s.appended:
 		return fmt.Errorf("relayableRun ends at %d", s.relayableRun.lastSequence())
-	case s.heldSet != nil && !slices.Contains(m.heldStreams, s):
+	case s.heldSet != nil && !slices.Contains(m.sequencer.heldStreams, s):
 		return fmt.Errorf("the set at %d is held, but the stream is not in heldStreams", s.heldSet.sequence)
 	case s.isFetching != m.isInFetch(s):
 		return fmt.Errorf("isFetching is %t, which the fetches in flight contradict", s.isFetching)

@@ -57,8 +57,8 @@ func (m *Machine) CheckLogMatchesStore(applied []stream.Vector, latestWrite hlc.
 			return nil
 		}
 	}
-	if len(loggedOrigins) == 0 || m.clock.Last() >= latestWrite {
+	if len(loggedOrigins) == 0 || m.timekeeper.clock.Last() >= latestWrite {
 		return nil
 	}
-	return fmt.Errorf("%w: it shares no stream with the store, and ends at %v, before the store's write at %v", ErrLogOfAnotherNode, m.clock.Last().Time().UTC(), latestWrite.Time().UTC())
+	return fmt.Errorf("%w: it shares no stream with the store, and ends at %v, before the store's write at %v", ErrLogOfAnotherNode, m.timekeeper.clock.Last().Time().UTC(), latestWrite.Time().UTC())
 }

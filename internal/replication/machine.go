@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
-	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
@@ -89,134 +88,124 @@ type Actions struct {
 
 // Machine is the protocol state of one incarnation of one node. It is not safe for concurrent use.
 // Every now parameter is the positive, monotonic time since the incarnation started, including any suspension of the machine.
+//
+// It consists of one part for each protocol, whose type explains it. The exported methods of the parts are the Machine's inputs.
+// A part changes only its own fields, and calls only the parts above it that its type names. ownership_test.go checks that.
 type Machine struct {
-	options        Options
-	incarnation    uint64
-	now            time.Duration
-	activeAt       time.Duration // The time of the last input that was not a tick or a heartbeat.
-	tickCount      uint64
-	shardMap       *shardmap.Map
-	catalogVersion uint64
-
-	// Each of these types explains its part of the protocol. The Machine's methods connect them.
-	time      clusterTime
-	clock     hlc.Clock // Issues the timestamps.
-	promise   promise
-	replicas  replicaSet
-	sessions  sessionSet
-	writes    writeQueue
-	pipelines pipelineSet
-	log       logExtent
-
-	fences       []*Fence
-	publishedAt  time.Duration // Of the last Freshness.
-	hasSlowLog   bool          // As last reported to the peers.
-	appliedCount uint64
-
-	// Entries that wait for others, or that are kept for relaying.
-	reorderBuffer reorderBuffer
-	heldStreams   []*streamState
-	relayableSize int // Invariant: the bytes in the relayableRun of all streams <= relayableSize <= maxRelayableSize.
-
-	// The copying of shards.
-	downloadCount int // Invariant: it counts the snapshot of each replica, and the downloads of deleted ones.
-	copyLimit     int // The argument of SetCopyLimit.
-	blockedPeers  []shardmap.NodeID
-
-	// The departure of replicas.
-	lateHandoff        probeTarget // The end of the last handoff that was admitted despite rejectBefore.
-	relocation         *relocation // Nil unless one is in progress.
-	salvageReads       []salvageRead
-	unverified         unverifiedReplicas
-	hasDivergedReplica bool // A replica has divergedJoinEpoch and is not removed yet.
-
-	received      message // Reused by Receive.
-	entryBuffer   []byte  // Reused by encodeEntry.
-	slotPositions []int32 // Reused by collectRuns.
-
-	actions        Actions
-	messageBuffer  []byte // Holds the bodies of actions.Messages.
-	needsFetchPlan bool
+	nodeState
+	timekeeper      // The time and the timestamps.
+	reclaimer       // Promises, floors and horizons.
+	diskVerifier    // Disks that have diverged.
+	relayer         // Entries that must precede a counter set.
+	sequencer       // The order of received entries.
+	prover          // Freshness proofs.
+	fenceSet        // Writes that went to another region.
+	failoverMonitor // Slow partners, and a slow log.
+	writer          // Writes of which this node is the origin.
+	snapshotter     // Copies of whole shards.
+	fetcher         // Missing entries.
+	logRetainer     // Checkpoints and truncation.
+	departures      // Replicas that have left.
+	handoffReceiver // Other nodes' replicas that have left.
+	sender          // Outgoing messages.
+	configurator    // The shard map.
+	receiver        // Incoming messages.
+	committer       // Batches for the log and the store.
 }
 
 // New returns a Machine with no replicas. Call Recover for each record of the log, then
 // RecoverApplied for each shard, then Configure, then RecordHorizon for each shard, and replay PlanRecovery before any other input.
 func New(options Options) *Machine {
 	options.FetchSize = cmp.Or(options.FetchSize, DefaultFetchSize)
-	return &Machine{
-		options: options, copyLimit: math.MaxInt, incarnation: options.Random() | 1,
-		time: clusterTime{readWallClock: options.WallClock},
-	}
+	m := &Machine{nodeState: nodeState{options: options}}
+	node := &m.nodeState
+	node.renewIncarnation()
+	m.timekeeper = timekeeper{nodeState: node, time: clusterTime{readWallClock: options.WallClock}}
+	m.reclaimer = reclaimer{nodeState: node, timekeeper: &m.timekeeper}
+	m.diskVerifier = diskVerifier{nodeState: node, reclaimer: &m.reclaimer}
+	m.relayer = relayer{nodeState: node}
+	m.sequencer = sequencer{nodeState: node, relayer: &m.relayer}
+	m.prover = prover{nodeState: node, timekeeper: &m.timekeeper}
+	m.fenceSet = fenceSet{nodeState: node, prover: &m.prover}
+	m.failoverMonitor = failoverMonitor{nodeState: node}
+	m.writer = writer{nodeState: node, timekeeper: &m.timekeeper, reclaimer: &m.reclaimer, relayer: &m.relayer, failoverMonitor: &m.failoverMonitor}
+	m.snapshotter = snapshotter{nodeState: node, timekeeper: &m.timekeeper, reclaimer: &m.reclaimer, prover: &m.prover, copyLimit: math.MaxInt}
+	m.fetcher = fetcher{nodeState: node, sequencer: &m.sequencer, snapshotter: &m.snapshotter}
+	m.logRetainer = logRetainer{nodeState: node, reclaimer: &m.reclaimer}
+	m.departures = departures{nodeState: node, logRetainer: &m.logRetainer}
+	m.handoffReceiver = handoffReceiver{nodeState: node, timekeeper: &m.timekeeper, reclaimer: &m.reclaimer, sequencer: &m.sequencer}
+	m.sender = sender{nodeState: node, timekeeper: &m.timekeeper, reclaimer: &m.reclaimer, diskVerifier: &m.diskVerifier, relayer: &m.relayer, failoverMonitor: &m.failoverMonitor, handoffReceiver: &m.handoffReceiver}
+	m.configurator = configurator{nodeState: node, timekeeper: &m.timekeeper, diskVerifier: &m.diskVerifier, prover: &m.prover, writer: &m.writer, snapshotter: &m.snapshotter}
+	m.receiver = receiver{nodeState: node, timekeeper: &m.timekeeper, reclaimer: &m.reclaimer, diskVerifier: &m.diskVerifier, sequencer: &m.sequencer, prover: &m.prover, writer: &m.writer, sender: &m.sender, configurator: &m.configurator}
+	m.committer = committer{nodeState: node, timekeeper: &m.timekeeper, reclaimer: &m.reclaimer, sequencer: &m.sequencer, writer: &m.writer, snapshotter: &m.snapshotter, sender: &m.sender, configurator: &m.configurator}
+	return m
 }
 
 // Tick advances timers, proofs, catch-up, seals and retention.
 func (m *Machine) Tick(now time.Duration) {
 	m.now = now
-	m.time.update(now, &m.clock)
+	m.timekeeper.time.update(now, &m.timekeeper.clock)
 	for _, peer := range m.sessions.peers {
-		m.tickPeer(peer)
+		m.sender.tickPeer(peer)
 	}
 	for _, replica := range m.replicas.all {
 		if replica.state == stateHandingOff {
-			m.advanceHandoff(replica)
+			m.departures.advanceHandoff(replica)
 		}
 		if replica.isRemoved() {
 			continue
 		}
-		m.advanceProofs(replica)
-		m.advanceSeals(replica)
+		m.prover.advanceProofs(replica)
+		replica.advanceSeals(m.now)
 		if replica.isFull() {
 			replica.markOverdue()
-			m.advanceServing(replica)
-			m.advanceFailover(replica)
-			m.advanceSnapshot(replica)
+			m.prover.advanceServing(replica)
+			m.failoverMonitor.advanceFailover(replica)
+			m.snapshotter.advanceSnapshot(replica)
 		}
 	}
 	if m.tickCount%ticksPerRetention == 0 {
-		m.advanceReclamation()
+		m.reclaimer.advanceReclamation()
 		m.planTruncation()
 	}
-	m.advanceRelocation()
+	m.departures.advanceRelocation()
 	m.tickCount++
-	m.time.recordTick()
-	m.reportLogSpeed()
-	m.expireWrites()
-	m.reorderBuffer.expire(now)
-	m.trimRelayableRuns()
-	m.needsFetchPlan = true
-	m.publishFreshness()
+	m.timekeeper.time.recordTick()
+	m.failoverMonitor.reportLogSpeed()
+	m.writer.expireWrites()
+	m.sequencer.reorderBuffer.expire(now)
+	m.relayer.trimRelayableRuns()
+	m.scheduleFetchPlan()
+	m.prover.publishFreshness()
 }
 
 // Drain passes the pending actions to perform, which must neither keep them nor call the Machine.
 func (m *Machine) Drain(now time.Duration, perform func(*Actions)) {
 	m.now = now
-	if m.writes.takeConfirmation() {
-		m.acknowledgeWrites()
+	if m.writer.writes.takeConfirmation() {
+		m.writer.acknowledgeWrites()
 	}
-	m.writes.removeDelayed(m.tryReleaseWrite)
-	m.advanceFences()
-	m.releaseHeldSets()
+	m.writer.writes.removeDelayed(m.writer.tryReleaseWrite)
+	m.fenceSet.advanceFences()
+	m.sequencer.releaseHeldSets()
 	if m.needsFetchPlan {
-		m.planFetches()
+		m.fetcher.planFetches()
 	}
-	if m.writes.getHedgeDeadline().hasPassed(now) {
-		m.hedgeOverdueWrites()
+	if m.writer.writes.getHedgeDeadline().hasPassed(now) {
+		m.writer.hedgeOverdueWrites()
 	}
-	for _, peer := range m.sessions.peers {
-		if m.shouldSendMessage(peer) {
-			m.sendMessage(peer)
-		}
-	}
+	m.sender.sendDueMessages()
 	m.pipelines.scheduleLazyCommit(m.now)
 	perform(&m.actions)
 	clear(m.actions.Writes)
 	m.actions = Actions{Messages: m.actions.Messages[:0], Writes: m.actions.Writes[:0]}
-	m.messageBuffer, m.needsFetchPlan = m.messageBuffer[:0], false
+	m.needsFetchPlan = false
+	m.sender.resetMessages()
 }
 
 // Status describes the node's progress. LogBytes is left to the driver.
 func (m *Machine) Status() storageapi.ReplicationStatus {
-	status := storageapi.ReplicationStatus{AppliedEntries: m.appliedCount}
+	status := storageapi.ReplicationStatus{AppliedEntries: m.committer.appliedCount}
 	for _, replica := range m.replicas.all {
 		for _, stream := range replica.streams {
 			if replica.isFull() {
@@ -230,4 +219,42 @@ func (m *Machine) Status() storageapi.ReplicationStatus {
 		}
 	}
 	return status
+}
+
+// Stop ends every pending write and withdraws all shards from service. Only Drain may follow.
+func (m *Machine) Stop() {
+	m.writer.stopWrites()
+	m.fenceSet.stopFences()
+	m.actions.Freshness = &Freshness{}
+}
+
+// NextDeadline returns, after Drain, the future time by which the driver must call Drain and HasBatch again, or 0.
+func (m *Machine) NextDeadline() time.Duration {
+	next := m.pipelines.getCommitDeadline(m.now)
+	next.advanceTo(time.Duration(m.writer.writes.getHedgeDeadline()))
+	next.advanceTo(time.Duration(m.writer.writes.replyDueAt))
+	for _, peer := range m.sessions.peers {
+		next.advanceTo(time.Duration(peer.messageDueAt))
+	}
+	return time.Duration(next)
+}
+
+// Configure makes the node follow a shard map and a catalog version. Both must be durable,
+// and the store must already know the catalog.
+func (m *Machine) Configure(shardMap *shardmap.Map, catalogVersion uint64) {
+	m.recordActivity()
+	m.shardMap, m.catalogVersion = shardMap, catalogVersion
+	m.configurator.reconcileReplicas()
+	for _, peer := range m.sessions.peers {
+		m.receiver.receiveHeldMessages(peer)
+	}
+}
+
+// planTruncation removes the segments that neither a peer nor a departing replica needs.
+func (m *Machine) planTruncation() {
+	if !m.log.canTruncateBefore(m.log.lastLocation) {
+		return
+	}
+	m.departures.beginRelocation()
+	m.logRetainer.truncateBefore(m.departures.limitToSalvageReads(m.logRetainer.findOldestNeeded(true)))
 }

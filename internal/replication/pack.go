@@ -77,9 +77,9 @@ type PackingPlan struct {
 }
 
 // PlanPacking returns the next round, given the position up to which each stream is packed.
-func (m *Machine) PlanPacking(packedThrough map[StreamID]uint64) *PackingPlan {
-	plan := &PackingPlan{ReadPlan{Size: maxFetchScale * m.options.FetchSize}, map[StreamID]uint64{}}
-	for _, replica := range m.replicas.all {
+func (f *fetcher) PlanPacking(packedThrough map[StreamID]uint64) *PackingPlan {
+	plan := &PackingPlan{ReadPlan{Size: maxFetchScale * f.options.FetchSize}, map[StreamID]uint64{}}
+	for _, replica := range f.replicas.all {
 		if !replica.isFull() {
 			continue
 		}

@@ -14,12 +14,12 @@ func (s *streamState) prefetchPositions() { prefetch.Range(s, unsafe.Offsetof(s.
 
 func (r *replica) prefetchWritePath() { prefetch.Range(r, unsafe.Offsetof(r.origin)) }
 
-func (m *Machine) prefetchReplicas(ops []Op) {
+func (w *writer) prefetchReplicas(ops []Op) {
 	for index := range ops {
-		m.replicas.find(newSlot(ops[index].Shard, shardmap.KindFull)).prefetchWritePath()
+		w.replicas.find(newSlot(ops[index].Shard, shardmap.KindFull)).prefetchWritePath()
 	}
 	for index := range ops {
-		if replica := m.replicas.find(newSlot(ops[index].Shard, shardmap.KindFull)); replica != nil {
+		if replica := w.replicas.find(newSlot(ops[index].Shard, shardmap.KindFull)); replica != nil {
 			replica.ownStream.prefetchPositions()
 			prefetch.Slice(replica.fullPeers)
 		}
@@ -31,7 +31,7 @@ func (p *peer) prefetchLinks(received *message) {
 	addLink := func(key linkKey) {
 		if int(key) < len(p.linksByKey) && p.linksByKey[key] != nil && len(links) < cap(links) {
 			links = append(links, p.linksByKey[key])
-			prefetch.Range(p.linksByKey[key], unsafe.Offsetof(link{}.status))
+			prefetch.Range(p.linksByKey[key], unsafe.Offsetof(link{}.linkProof))
 		}
 	}
 	for index := range received.runs {

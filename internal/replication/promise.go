@@ -6,7 +6,7 @@ package replication
 // the promise, and it must survive a crash. It cannot be withdrawn. Only the methods of promise change its fields.
 type promise struct {
 	// Invariant: durableRejectBefore <= rejectBefore, and neither decreases. Peers hear only the durable one.
-	// Invariant: rejectBefore <= Machine.clock, so no timestamp breaks the promise.
+	// Invariant: rejectBefore <= timekeeper.clock, so no timestamp breaks the promise.
 	rejectBefore        int64
 	durableRejectBefore int64
 	// minIdentityTime is the time of the oldest op_id in the retry window. rejectBefore trails it while a full replica is away.

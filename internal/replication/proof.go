@@ -1,14 +1,12 @@
 package replication
 
 import (
-	"fmt"
-	"iter"
-	"math"
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
-	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
@@ -16,6 +14,23 @@ import (
 // startupGraceTicks is how long a starting replica waits for a member that does not answer.
 // It counts ticks, so that a pause of this process is not attributed to the member.
 const startupGraceTicks = 20
+
+// prover finds how current each replica is, puts it into service, and publishes that as a Freshness.
+//
+// A shard has no leader, so a replica may lack acknowledged writes, and an answer must say so. Clocks cannot be compared.
+// But every acknowledged write is on both members of some pair, and an echo dates a member's positions in local time:
+//
+//	this node ── "my time is 100" ───────────────────► member
+//	          ◄─ "I heard 100, and I have up to 42" ──
+//	          applies entry 42, and so has all that the member held at 100
+//
+// That covers the member's pairs as of 100. The replica is current as of the time up to which it has covered every pair.
+type prover struct {
+	*nodeState
+	timekeeper *timekeeper
+
+	publishedAt time.Duration // Of the last Freshness.
+}
 
 // memberStatus is a member's statusReport, in local time.
 type memberStatus struct {
@@ -38,7 +53,41 @@ type pairState struct {
 	isSynchronized bool
 }
 
-func (r *replica) getSynchronizedPairs() (mask uint64) {
+// replicaProof is what a replica has proved about itself. Only prover and the methods of replicaProof change its fields.
+type replicaProof struct {
+	// The replica has applied every write acknowledged before currentAsOf. It never decreases.
+	// Invariant: currentAsOf <= now, and a positive one implies isMapConfirmed.
+	currentAsOf time.Duration
+	// isMapConfirmed is set once some replica has proved itself current, since this process
+	// started, under a shard map no newer than this node's. The map was then not rolled back.
+	isMapConfirmed bool
+	pairs          []pairState // They follow the shard map.
+	ownProbes      probeQueue
+
+	// The replica has applied every entry stamped before completeAsOf, and its own before ownCompleteAsOf. 0 means no proof.
+	// Invariant: a positive completeAsOf <= currentAsOf, since it is the stronger claim.
+	completeAsOf, ownCompleteAsOf time.Duration
+	formerPairSeenAt              time.Duration // The last tick at which the shard had a former pair.
+}
+
+// linkProof is what a replica has proved about one other member. Only prover and the methods of linkProof change its fields.
+type linkProof struct {
+	// status is the newest one received in order.
+	// Invariant: status.currentAsOf <= status.asOf <= peer.echo, and synchronizedAsOf <= peer.echo.
+	// Only an echo shows that the member's report is newer than a local time.
+	status memberStatus
+	probes probeQueue
+	// The replica has applied all that the member had committed at synchronizedAsOf. 0 means never.
+	synchronizedAsOf time.Duration
+	// The replica has applied all that the member had stamped before completeAsOf.
+	completeAsOf time.Duration
+}
+
+func (l *linkProof) clearStatus()         { l.status = memberStatus{} }
+func (l *linkProof) clearProbes()         { l.probes = probeQueue{} }
+func (l *linkProof) recordOverdueCommit() { l.status.hasOverdueCommit = true }
+
+func (r *replicaProof) getSynchronizedPairs() (mask uint64) {
 	for index := range r.pairs {
 		if r.pairs[index].isSynchronized {
 			mask |= 1 << index
@@ -60,11 +109,11 @@ func (l *link) isMemberSynchronized() bool {
 // configurePairs follows the layout. A pair that appears after the map was confirmed has
 // acknowledged nothing through an earlier incarnation, so the replica is synchronized for it at once.
 // Coverage starts again: a sealed pair's entries may have reached the other pairs after it was measured.
-func (m *Machine) configurePairs(replica *replica) {
+func (v *prover) configurePairs(replica *replica) {
 	previous := replica.pairs
 	replica.pairs, replica.ownProbes = nil, probeQueue{}
 	for _, pair := range replica.layout.AllPairs() {
-		state := pairState{pair: pair, isSynchronized: replica.isMapConfirmed && pair.Contains(m.getMember(replica))}
+		state := pairState{pair: pair, isSynchronized: replica.isMapConfirmed && pair.Contains(v.getMember(replica))}
 		if index := slices.IndexFunc(previous, func(p pairState) bool { return p.pair == pair }); index >= 0 {
 			state.isSynchronized = previous[index].isSynchronized
 		}
@@ -72,37 +121,46 @@ func (m *Machine) configurePairs(replica *replica) {
 	}
 }
 
+// recordStatus dates a status by the echo, the latest local time known to precede its sending.
+func (v *prover) recordStatus(link *link, report *statusReport, echo time.Duration) {
+	link.status = memberStatus{asOf: echo, synchronizedPairs: report.synchronizedPairs, usesLog: report.usesLog}
+	hasProof := report.proofAge > 0 && report.proofAge < echo
+	if currentAsOf := echo - report.proofAge - report.proofAge/clockDriftDivisor; hasProof && currentAsOf > 0 {
+		link.status.currentAsOf, link.replica.isMapConfirmed = currentAsOf, true
+	}
+}
+
 // advanceProofs makes the replica current as of the time up to which it has covered every pair.
-func (m *Machine) advanceProofs(replica *replica) {
+func (v *prover) advanceProofs(replica *replica) {
 	for _, link := range replica.links {
 		if link.status.asOf > 0 && link.status != link.probes.newest {
 			link.probes.add(link.status, replica.streams, func(s *streamState) uint64 { return s.remotes[link.index].committed })
 		}
 		if status, found := link.probes.takeFinished(); found {
-			link.recordSynchronization(status)
+			v.recordSynchronization(link, status)
 		}
 	}
 	if !replica.isFull() {
 		return
 	}
 	// The replica also probes itself, because a partner acknowledges entries that it has only committed.
-	if len(replica.ownProbes.probes) == 0 || m.tickCount%ticksPerHeartbeat == 0 {
-		status := memberStatus{asOf: m.now, synchronizedPairs: replica.getSynchronizedPairs(), hasOverdueCommit: m.pipelines.hasOverdueCommit(m.now)}
+	if len(replica.ownProbes.probes) == 0 || v.tickCount%ticksPerHeartbeat == 0 {
+		status := memberStatus{asOf: v.now, synchronizedPairs: replica.getSynchronizedPairs(), hasOverdueCommit: v.pipelines.hasOverdueCommit(v.now)}
 		replica.ownProbes.add(status, replica.streams, func(s *streamState) uint64 { return s.committed })
 	}
 	if status, found := replica.ownProbes.takeFinished(); found {
 		replica.coverPairs(status)
-		replica.ownCompleteAsOf = max(replica.ownCompleteAsOf, replica.computeCompleteAsOf(m.getMember(replica), status))
+		replica.ownCompleteAsOf = max(replica.ownCompleteAsOf, replica.computeCompleteAsOf(v.getMember(replica), status))
 	}
-	currentAsOf := m.now
+	currentAsOf := v.now
 	for index := range replica.pairs {
 		currentAsOf = min(currentAsOf, replica.pairs[index].coveredAsOf)
 	}
 	replica.raiseCurrentAsOf(currentAsOf)
-	m.advanceCompleteness(replica)
+	v.advanceCompleteness(replica)
 }
 
-func (r *replica) coverPairs(status memberStatus) {
+func (r *replicaProof) coverPairs(status memberStatus) {
 	for index := range r.pairs {
 		if pair := &r.pairs[index]; status.synchronizedPairs&(1<<index) != 0 {
 			pair.coveredAsOf = max(pair.coveredAsOf, status.asOf)
@@ -110,17 +168,19 @@ func (r *replica) coverPairs(status memberStatus) {
 	}
 }
 
-func (r *replica) raiseCurrentAsOf(currentAsOf time.Duration) {
-	if currentAsOf > 0 && r.isFull() {
+func (r *replicaProof) raiseCurrentAsOf(currentAsOf time.Duration) {
+	if currentAsOf > 0 {
 		r.currentAsOf, r.isMapConfirmed = max(r.currentAsOf, currentAsOf), true
 	}
 }
 
 // recordSynchronization is called once the replica has applied all that the member had committed when it sent status.
-func (l *link) recordSynchronization(status memberStatus) {
+func (v *prover) recordSynchronization(l *link, status memberStatus) {
 	replica := l.replica
 	replica.coverPairs(status)
-	replica.raiseCurrentAsOf(status.currentAsOf)
+	if replica.isFull() {
+		replica.raiseCurrentAsOf(status.currentAsOf)
+	}
 	l.synchronizedAsOf, l.completeAsOf = status.asOf, max(l.completeAsOf, replica.computeCompleteAsOf(l.member, status))
 	if l.pairIndex >= 0 && !replica.pairs[l.pairIndex].isSynchronized {
 		replica.pairs[l.pairIndex].isSynchronized = true
@@ -133,21 +193,21 @@ func (l *link) recordSynchronization(status memberStatus) {
 // advanceServing puts a full replica into service once it is proven to hold every acknowledged
 // write. One that has been in service before may instead serve, as stale, once it has caught up
 // with the members that it can reach.
-func (m *Machine) advanceServing(replica *replica) {
+func (v *prover) advanceServing(replica *replica) {
 	if replica.state == stateServing {
 		return
 	}
 	// A snapshot ages until it is installed, so a proof that rests on it alone may be about to expire.
-	minAsOf := max(m.now-StaleAfter, replica.installedAt, 1)
+	minAsOf := max(v.now-StaleAfter, replica.installedAt, 1)
 	isCurrent := replica.currentAsOf >= minAsOf
 	if replica.currentAsOf > 0 && !replica.isInitialized {
 		replica.isInitialized = true
-		m.pipelines.logReplica(replica, 0)
+		v.pipelines.logReplica(replica, 0)
 	}
 	isBehindReachableMember := slices.ContainsFunc(replica.links, func(link *link) bool {
 		return link.synchronizedAsOf < minAsOf && link.peer.unreachableTicks < startupGraceTicks
 	})
-	if isCurrent && m.deferService(replica) {
+	if isCurrent && v.deferService(replica) {
 		return
 	}
 	if isCurrent || replica.isInitialized && !isBehindReachableMember {
@@ -156,52 +216,12 @@ func (m *Machine) advanceServing(replica *replica) {
 	}
 }
 
-// Freshness is an immutable record of the shards in service and their proofs.
-type Freshness struct {
-	// Active holds the shards for which the shard map directs queries to this node.
-	Active shard.Set
-	// Disconnected holds the shards of which some pair may be acknowledging writes that this node does not receive.
-	Disconnected shard.Set
-	serving      shard.Set
-	// blocked holds the shards whose first proof waits for a dead node. That can last until an operator
-	// acts, so they must not make the remaining nodes of a region unready.
-	blocked shard.Set
-	// unsynchronizedCount counts the active pairs in which the node has yet to catch up with a reachable partner.
-	unsynchronizedCount int
-	oldest              time.Duration
-	expiry              time.Duration   // Every shard is stale after it, unless it is 0.
-	proofs              []time.Duration // The currentAsOf of each shard in serving, in ascending order of shard.
-	completeAsOf        []time.Duration // Indexed by shard.
-}
-
-// NewFreshness returns a Freshness with room for shardCount proofs.
-func NewFreshness(shardCount int) *Freshness {
-	return &Freshness{oldest: math.MaxInt64, proofs: make([]time.Duration, 0, shardCount)}
-}
-
-// AddProof puts a shard in service. Shards are added in ascending order, before the Freshness is shared.
-func (f *Freshness) AddProof(id shard.ID, currentAsOf time.Duration) {
-	f.serving.Add(id)
-	f.oldest, f.proofs = min(f.oldest, currentAsOf), append(f.proofs, currentAsOf)
-}
-
-// CheckServing returns nil if every active shard is in service or blocked, and stopping a peer would make none stale.
-func (f *Freshness) CheckServing() error {
-	if missing := f.Active.Subtract(f.serving).Subtract(f.blocked); !missing.IsEmpty() {
-		return fmt.Errorf("%d of %d shards are catching up", missing.Len(), f.Active.Len())
-	}
-	if f.unsynchronizedCount > 0 {
-		return fmt.Errorf("%d acknowledging pairs are synchronizing", f.unsynchronizedCount)
-	}
-	return nil
-}
-
-func (m *Machine) publishFreshness() {
-	m.requireProofsAfterPause()
-	freshness := NewFreshness(len(m.replicas.all))
-	freshness.expiry = m.now + storageapi.ServingLease
-	freshness.completeAsOf = make([]time.Duration, len(m.shardMap.Shards))
-	for _, replica := range m.replicas.all {
+func (v *prover) publishFreshness() {
+	v.requireProofsAfterPause()
+	freshness := NewFreshness(len(v.replicas.all))
+	freshness.expiry = v.now + storageapi.ServingLease
+	freshness.completeAsOf = make([]time.Duration, len(v.shardMap.Shards))
+	for _, replica := range v.replicas.all {
 		if replica.isActive && !replica.isRemoved() {
 			freshness.Active.Add(replica.slot.shard())
 		}
@@ -211,61 +231,67 @@ func (m *Machine) publishFreshness() {
 			}
 		}
 		// The handoff of a log replica can last as long as a split, during which the node must stay ready.
-		if m.isAwaitingRecreation(replica) && (replica.isFull() || replica.state != stateHandingOff) {
+		if v.isAwaitingRecreation(replica) && (replica.isFull() || replica.state != stateHandingOff) {
 			freshness.unsynchronizedCount++
 		}
-		if proof := m.applyRequiredProof(replica, m.getPublishedProof(replica)); replica.isInService() {
+		if proof := v.applyRequiredProof(replica, v.getPublishedProof(replica)); replica.isInService() {
 			freshness.AddProof(replica.slot.shard(), proof)
 			freshness.completeAsOf[replica.slot.shard()] = replica.completeAsOf
-			if m.hasSilentPair(replica) {
+			if v.hasSilentPair(replica) {
 				freshness.Disconnected.Add(replica.slot.shard())
 			}
-		} else if m.isAwaitingOnlyDeadMembers(replica) {
+		} else if v.isAwaitingOnlyDeadMembers(replica) {
 			freshness.blocked.Add(replica.slot.shard())
 		}
 	}
-	m.actions.Freshness = freshness
+	v.actions.Freshness = freshness
 }
 
-func (m *Machine) hasSilentPair(replica *replica) bool {
+func (v *prover) hasSilentPair(replica *replica) bool {
 	isSilent := func(member shardmap.Member) bool {
-		peer := m.sessions.find(member.Node)
-		return member.Node != m.options.Self && (peer == nil || m.isSilent(peer))
+		peer := v.sessions.find(member.Node)
+		return member.Node != v.options.Self && (peer == nil || v.isSilent(peer))
 	}
 	return slices.ContainsFunc(replica.pairs, func(state pairState) bool { return isSilent(state.pair[0]) && isSilent(state.pair[1]) })
 }
 
-// Evaluate returns the coverage at now. Proofs age by themselves, so the result is right
-// even if the Machine has not run since the Freshness was published.
-func (f *Freshness) Evaluate(now time.Duration) stream.Coverage {
-	coverage := stream.Coverage{Serving: f.serving, MaxLag: max(f.computeLag(f.oldest, now), 0)}
-	if coverage.MaxLag <= StaleAfter {
-		return coverage
+// getPublishedProof makes every shard stale while the time, by which reads hide expired data, is unknown.
+func (v *prover) getPublishedProof(replica *replica) time.Duration {
+	if v.timekeeper.time.getLevel(v.now) == hlc.LevelUnknown {
+		return -stream.UnknownLag
 	}
-	for id, lag := range f.Lags(now) {
-		if lag > StaleAfter {
-			coverage.Stale.Add(id)
-		}
-	}
-	return coverage
+	return replica.currentAsOf
 }
 
-func (f *Freshness) computeLag(proof, now time.Duration) time.Duration {
-	if f.expiry != 0 && now > f.expiry {
-		return max(now-proof, minStaleLag)
-	}
-	return now - proof
+// deferService reports whether a replica that has caught up must stay out of service, because it would be stale.
+// Routers divert writes until it is in service, so its first proof is older than their last fence. While
+// it is deferred, fences wait for their targets instead of raising asOf, and the next proof covers that.
+func (v *prover) deferService(replica *replica) bool {
+	required := &replica.required
+	required.serviceDueAt = cmp.Or(required.serviceDueAt, v.now+maxServiceDelay)
+	return replica.currentAsOf < required.asOf && v.now < required.serviceDueAt
 }
 
-// Lags iterates over the shards in service and the ages of their proofs at now.
-func (f *Freshness) Lags(now time.Duration) iter.Seq2[shard.ID, time.Duration] {
-	return func(yield func(shard.ID, time.Duration) bool) {
-		index := 0
-		for id := range f.serving.All() {
-			if !yield(id, f.computeLag(f.proofs[index], now)) {
-				return
-			}
-			index++
+// requireProofsAfterPause runs before each publication.
+func (v *prover) requireProofsAfterPause() {
+	if v.publishedAt != 0 && v.now > v.publishedAt+storageapi.ServingLease {
+		for _, replica := range v.replicas.all {
+			replica.required.asOf = v.now
 		}
 	}
+	v.publishedAt = v.now
+}
+
+// applyRequiredProof returns the proof to publish instead of proof, and records whether the replica is then current.
+func (v *prover) applyRequiredProof(replica *replica, proof time.Duration) time.Duration {
+	required := &replica.required
+	if proof < required.asOf {
+		proof = min(proof, v.now-minStaleLag)
+	}
+	isCurrent := replica.isInService() && v.now-proof <= StaleAfter
+	if required.isCurrent && !isCurrent {
+		required.staleSince = v.now
+	}
+	required.isCurrent = isCurrent
+	return proof
 }

@@ -135,19 +135,19 @@ func (p *ReadPlan) TakeCollected() (runs []Run) {
 }
 
 // PlanRead returns the plan for the body of a peer's Fetch. It omits ranges that the log does not hold.
-func (m *Machine) PlanRead(from shardmap.NodeID, body []byte) (*ReadPlan, error) {
+func (f *fetcher) PlanRead(from shardmap.NodeID, body []byte) (*ReadPlan, error) {
 	reader := codec.NewReader(body)
 	readVersion(reader)
 	intervals := readIntervals(nil, reader)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode fetch request: %w", err)
 	}
-	plan := &ReadPlan{Size: m.options.FetchSize}
-	if peer := m.sessions.find(from); peer != nil {
+	plan := &ReadPlan{Size: f.options.FetchSize}
+	if peer := f.sessions.find(from); peer != nil {
 		plan.Size *= min(1+int(peer.roundTrip/fetchRoundTrip), maxFetchScale)
 	}
 	for _, requested := range intervals {
-		if replica := m.replicas.find(requested.key.receiverSlot()); replica != nil && !replica.isRemoved() {
+		if replica := f.replicas.find(requested.key.receiverSlot()); replica != nil && !replica.isRemoved() {
 			if index, found := slices.BinarySearch(replica.origins, requested.origin); found {
 				plan.add(replica.streams[index], requested.key.senderSlot(), requested.after, requested.through)
 			}

@@ -15,32 +15,49 @@ const (
 	clockDriftDivisor = 100
 )
 
+// receiver checks that a message is from a peer's newest process and under a known shard map, and passes its parts to their owners.
+//
+// Messages may be lost, repeated or reordered. Entries and positions are safe to take in any case. A status is
+// taken only while no message is missing, because a proof rests on the positions that preceded it.
+type receiver struct {
+	*nodeState
+	timekeeper   *timekeeper
+	reclaimer    *reclaimer
+	diskVerifier *diskVerifier
+	sequencer    *sequencer
+	prover       *prover
+	writer       *writer
+	sender       *sender
+	configurator *configurator
+
+	received message // Reused by Receive.
+}
+
 // Receive handles the body of a peer's Message, which it does not keep.
-func (m *Machine) Receive(now time.Duration, from shardmap.NodeID, body []byte) error {
-	m.now = now
-	received := &m.received
+func (r *receiver) Receive(now time.Duration, from shardmap.NodeID, body []byte) error {
+	r.setNow(now)
+	received := &r.received
 	if err := received.decode(body); err != nil {
 		return fmt.Errorf("decode replication message from %s: %w", from, err)
 	}
 	// Acting on a message only with its sender's map and catalog is what makes a seal final,
 	// a proof aware of new pairs, and every entry applicable.
-	isAhead := received.epoch > m.shardMap.Epoch || received.catalogVersion > m.catalogVersion
+	isAhead := received.epoch > r.shardMap.Epoch || received.catalogVersion > r.catalogVersion
 	if isAhead {
-		m.actions.Refresh = from
+		r.actions.Refresh = from
 	}
-	switch peer := m.sessions.find(from); {
-	case peer == nil && (isAhead || received.epoch == m.shardMap.Epoch):
+	switch peer := r.sessions.find(from); {
+	case peer == nil && (isAhead || received.epoch == r.shardMap.Epoch):
 	case isAhead:
 		peer.holdMessage(body)
-	case peer != nil && m.acceptSender(peer, &received.header):
-		m.receiveHeader(peer, &received.header)
+	case peer != nil && r.acceptSender(peer, &received.header):
+		r.receiveHeader(peer, &received.header)
 		if received.sequence > peer.receivedSequence {
-			m.receiveContent(peer, received)
-			m.dropDivergedReplicas()
+			r.receiveContent(peer, received)
+			r.configurator.dropDivergedReplicas()
 		}
 	default: // The hello also tells a former member that its shard map is outdated.
-		hello := m.newHeader(received.incarnation, received.sentAt, 0)
-		m.queueMessage(from, hello.appendTo(m.messageBuffer))
+		r.sender.sendHello(from, &received.header)
 	}
 	return nil
 }
@@ -52,11 +69,11 @@ func (p *peer) holdMessage(body []byte) {
 	p.heldMessages, p.heldSize = append(p.heldMessages, bytes.Clone(body)), p.heldSize+len(body)
 }
 
-func (m *Machine) receiveHeldMessages(peer *peer) {
+func (r *receiver) receiveHeldMessages(peer *peer) {
 	held := peer.heldMessages
 	peer.heldMessages, peer.heldSize = nil, 0
 	for _, body := range held {
-		if err := m.Receive(m.now, peer.id, body); err != nil {
+		if err := r.Receive(r.now, peer.id, body); err != nil {
 			panic(fmt.Sprintf("held message no longer decodes: %v", err))
 		}
 	}
@@ -65,8 +82,8 @@ func (m *Machine) receiveHeldMessages(peer *peer) {
 // acceptSender reports whether a message is from the peer's newest incarnation to this one.
 // Incarnations do not overlap, so one that was alive after the known one was heard is newer.
 // Everything that its predecessor confirmed is discarded, since the disk may have lost it.
-func (m *Machine) acceptSender(peer *peer, header *header) bool {
-	if header.receiverIncarnation != m.incarnation || header.echo > m.now {
+func (r *receiver) acceptSender(peer *peer, header *header) bool {
+	if header.receiverIncarnation != r.incarnation || header.echo > r.now {
 		return false
 	}
 	if header.incarnation == peer.incarnation {
@@ -75,14 +92,14 @@ func (m *Machine) acceptSender(peer *peer, header *header) bool {
 	if header.echo <= peer.acceptedAt {
 		return false
 	}
-	peer.incarnation, peer.acceptedAt = header.incarnation, m.now
+	peer.incarnation, peer.acceptedAt = header.incarnation, r.now
 	peer.remoteTime, peer.receivedSequence, peer.rejectBefore = 0, 0, 0
-	m.recordActivity()
+	r.recordActivity()
 	peer.restartSession()
 	peer.abandonFetches()
 	peer.clearPositions()
 	for _, link := range peer.links {
-		link.probes = probeQueue{}
+		link.clearProbes()
 		link.replica.reclaim.candidate = 0
 		link.replica.restartSealChecks()
 	}
@@ -91,35 +108,35 @@ func (m *Machine) acceptSender(peer *peer, header *header) bool {
 
 func (p *peer) clearPositions() {
 	for _, link := range p.links {
-		link.status = memberStatus{}
+		link.clearStatus()
 		for _, stream := range link.replica.streams {
 			stream.remotes[link.index] = remotePosition{}
 		}
 	}
 }
 
-func (m *Machine) receiveHeader(peer *peer, header *header) {
-	wasReachable, wasSilent := m.isReachable(peer), m.now-peer.remoteTimeAt >= peerTimeout
+func (r *receiver) receiveHeader(peer *peer, header *header) {
+	wasReachable, wasSilent := r.isReachable(peer), r.now-peer.remoteTimeAt >= peerTimeout
 	peer.echo = max(peer.echo, header.echo)
 	if header.sentAt > peer.remoteTime {
-		peer.remoteTime, peer.remoteTimeAt = header.sentAt, m.now
-		peer.recordRoundTrip(max(m.now-header.echo-header.echoDelay, 1))
+		peer.remoteTime, peer.remoteTimeAt = header.sentAt, r.now
+		peer.recordRoundTrip(max(r.now-header.echo-header.echoDelay, 1))
 	}
 	if header.flags&flagNeedsFullState != 0 && header.echo >= peer.fullStateSentAt {
 		peer.isFullStateDue = true
 	}
-	isSessionStarting := m.isReachable(peer) && (!wasReachable || peer.isFullStateDue)
+	isSessionStarting := r.isReachable(peer) && (!wasReachable || peer.isFullStateDue)
 	if wasSilent || isSessionStarting || header.flags&flagNeedsPositions != 0 {
 		peer.isMessageDue = true
 	}
 	if header.flags&flagNeedsPositions != 0 {
-		m.flushPushes()
+		r.sender.flushPushes()
 	}
 	peer.rejectBefore = max(peer.rejectBefore, header.rejectBefore)
-	m.receiveClocks(peer, header)
+	r.timekeeper.receiveClocks(peer, header)
 }
 
-func (m *Machine) receiveContent(peer *peer, received *message) {
+func (r *receiver) receiveContent(peer *peer, received *message) {
 	if received.flags&flagFullState != 0 {
 		peer.clearPositions()
 		peer.isInOrder = true
@@ -131,24 +148,26 @@ func (m *Machine) receiveContent(peer *peer, received *message) {
 	peer.prefetchLinks(received)
 	for _, position := range received.positions {
 		if link := peer.findLink(position.key, received); link != nil {
-			m.receivePosition(link, position)
+			r.receivePosition(link, position)
 		}
 	}
 	for index := range received.statuses {
 		report := &received.statuses[index]
-		if link := peer.findLink(report.key, received); link != nil && peer.isInOrder && m.verifyEntries(link, report, &received.unverified) {
-			m.receiveStatus(link, report, received.echo)
-			link.status.hasOverdueCommit = link.status.hasOverdueCommit || received.flags&flagOverdueCommit != 0
+		if link := peer.findLink(report.key, received); link != nil && peer.isInOrder && r.diskVerifier.verifyEntries(link, report, &received.unverified) {
+			r.receiveStatus(link, report, received.echo)
+			if received.flags&flagOverdueCommit != 0 {
+				link.recordOverdueCommit()
+			}
 		}
 	}
 	for index := range received.runs {
 		run := &received.runs[index]
 		if link := peer.findLink(run.getPushKey(), received); link != nil {
-			m.receivePushedRun(link, run, received.flags&flagNeedsCommit != 0)
+			r.sequencer.receivePushedRun(link, run, received.flags&flagNeedsCommit != 0)
 		}
 	}
 	if received.flags&flagNeedsCommit != 0 {
-		m.expediteConfirmations(peer)
+		r.sender.expediteConfirmations(peer)
 	} else if len(received.runs) > 0 {
 		peer.hasPushedLazily = true
 	}
@@ -171,8 +190,8 @@ func (p *peer) findLink(key linkKey, received *message) *link {
 	return link
 }
 
-func (m *Machine) receivePosition(link *link, position interval) {
-	m.recordActivity()
+func (r *receiver) receivePosition(link *link, position interval) {
+	r.recordActivity()
 	replica := link.replica
 	stream := replica.ownStream
 	if stream == nil || stream.origin != position.origin {
@@ -181,50 +200,24 @@ func (m *Machine) receivePosition(link *link, position interval) {
 	remote := &stream.remotes[link.index]
 	remote.committed, remote.base = position.through, position.after
 	if replica.isFull() {
-		m.writes.recordConfirmation()
+		r.writer.writes.recordConfirmation()
 		stream.markDirty(replica.logPartners) // The watermark may have risen.
-	} else if link.pairIndex >= 0 && remote.base > stream.appended && !m.pipelines.isLiveFull() {
-		m.appendWatermark(stream, remote.base)
+	} else if link.pairIndex >= 0 && remote.base > stream.appended && !r.pipelines.isLiveFull() {
+		r.sequencer.appendWatermark(stream, remote.base)
 	}
 }
 
-func (m *Machine) appendWatermark(stream *streamState, watermark uint64) {
-	m.pipelines.appendRun(m.now, stream, &Run{slot: stream.replica.slot, origin: stream.origin, after: watermark}, PipelineLive)
-	m.drainReorderBuffer(stream)
-}
-
-// receiveStatus dates a status by the echo, the latest local time known to precede its sending.
-func (m *Machine) receiveStatus(link *link, report *statusReport, echo time.Duration) {
+func (r *receiver) receiveStatus(link *link, report *statusReport, echo time.Duration) {
 	replica := link.replica
 	if report.layoutEpoch != replica.layout.Epoch {
 		return
 	}
-	m.needsFetchPlan = m.needsFetchPlan || report.usesLog && !link.status.usesLog
-	link.status = memberStatus{asOf: echo, synchronizedPairs: report.synchronizedPairs, usesLog: report.usesLog}
-	if currentAsOf := echo - report.proofAge - report.proofAge/clockDriftDivisor; report.proofAge > 0 && report.proofAge < echo && currentAsOf > 0 {
-		link.status.currentAsOf, replica.isMapConfirmed = currentAsOf, true
+	if report.usesLog && !link.status.usesLog {
+		r.scheduleFetchPlan()
 	}
+	r.prover.recordStatus(link, report, echo)
 	// Any later horizon rests on a promise of this incarnation, and a copied one could raise floors.
 	if link.synchronizedAsOf == 0 && replica.isFull() && replica.completeAsOf <= 0 {
-		m.recoverPromise(link)
-	}
-}
-
-func (m *Machine) receivePushedRun(link *link, run *pushedRun, isAwaited bool) {
-	replica := link.replica
-	if !replica.canAppend() || m.pipelines.isLiveFull() {
-		return
-	}
-	stream := link.pushedStream
-	if stream == nil || stream.origin != run.origin {
-		stream = replica.getStream(run.origin)
-	}
-	if !run.isRelayed {
-		link.pushedStream, stream.originPeer, stream.isAwaitedByOrigin = stream, link.peer, isAwaited
-	}
-	if !m.tryAppendOrdered(stream, &run.Run, PipelineLive) {
-		m.reorderBuffer.add(m.now, stream, run.Run)
-	} else if len(stream.outOfOrderRuns) > 0 {
-		m.drainReorderBuffer(stream)
+		r.reclaimer.recoverPromise(link)
 	}
 }

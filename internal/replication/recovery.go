@@ -42,9 +42,9 @@ func (m *Machine) Recover(location wal.Location, record []byte) error {
 			}
 			replica.isLogged, replica.joinEpoch, replica.isInitialized = true, next.joinEpoch, next.flags&replicaInitialized != 0
 		case itemNode:
-			m.clock.Observe(next.clock)
-			m.promise.recordDurable(next.rejectBefore)
-			m.recordSavedTime(next.clock)
+			m.timekeeper.clock.Observe(next.clock)
+			m.reclaimer.promise.recordDurable(next.rejectBefore)
+			m.reclaimer.recordSavedTime(next.clock)
 		}
 	}
 	if err := reader.Err(); err != nil {
@@ -62,7 +62,7 @@ func (m *Machine) RecoverApplied(id shard.ID, applied stream.Vector) {
 
 // PlanRecovery ends the recovery, and selects the entries that the log holds and the store lacks.
 func (m *Machine) PlanRecovery() (*ReadPlan, error) {
-	m.markReplicasUnverified()
+	m.diskVerifier.markReplicasUnverified()
 	plan := &ReadPlan{Size: m.options.FetchSize}
 	for _, replica := range m.replicas.all {
 		if !replica.isFull() || replica.isRemoved() {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -11,7 +12,8 @@ import (
 // createRelayingMachine returns a machine with one full replica and two reachable peers, and the stream of the first peer.
 func createRelayingMachine() (*Machine, *streamState) {
 	local := &replica{slot: newSlot(0, shardmap.KindFull)}
-	machine := &Machine{now: time.Second, replicas: replicaSet{all: []*replica{local}}}
+	machine := New(Options{Random: rand.Uint64})
+	machine.now, machine.replicas = time.Second, replicaSet{all: []*replica{local}}
 	for index := range 2 {
 		remote := &peer{echo: machine.now}
 		local.fullPeers = append(local.fullPeers, remote)

@@ -13,48 +13,48 @@ type relocation struct {
 }
 
 // advanceRelocation copies one stream at a time.
-func (m *Machine) advanceRelocation() {
-	switch current := m.relocation; {
+func (d *departures) advanceRelocation() {
+	switch current := d.relocation; {
 	case current == nil:
 	case current.isRunning:
 	case current.source.replica.state != stateHandingOff || current.source.appended != current.end:
-		m.relocation = nil
+		d.relocation = nil
 	case current.through == current.end:
 		// Segments are deleted only after a later record is durable.
-		current.source.index, m.relocation = current.index, nil
-		m.beginRelocation()
+		current.source.index, d.relocation = current.index, nil
+		d.beginRelocation()
 	default:
-		m.startSalvage(&current.salvageState)
+		d.startSalvage(&current.salvageState)
 	}
 }
 
 // beginRelocation selects the oldest stream of a removed replica, if the needed part of the log
 // has advanced by more segments than the stream spans. That keeps copying below the other writes.
-func (m *Machine) beginRelocation() {
+func (d *departures) beginRelocation() {
 	var oldest *streamState
-	for _, replica := range m.replicas.all {
+	for _, replica := range d.replicas.all {
 		for index := 0; replica.state == stateHandingOff && index < len(replica.streams); index++ {
 			if stream := replica.streams[index]; len(stream.index) > 0 && (oldest == nil || stream.index[0].location < oldest.index[0].location) {
 				oldest = stream
 			}
 		}
 	}
-	if oldest == nil || m.relocation != nil {
+	if oldest == nil || d.relocation != nil {
 		return
 	}
 	first, last := oldest.index[0].location.Segment(), oldest.index[len(oldest.index)-1].location.Segment()
-	if m.findOldestNeeded(false).Segment() > last+(last-first) {
-		m.relocation = &relocation{salvageState: salvageState{source: oldest, after: oldest.floor, through: oldest.floor, isRelocation: true}, end: oldest.committed}
+	if d.logRetainer.findOldestNeeded(false).Segment() > last+(last-first) {
+		d.relocation = &relocation{salvageState: salvageState{source: oldest, after: oldest.floor, through: oldest.floor, isRelocation: true}, end: oldest.committed}
 	}
 }
 
 // appendCopies logs run again, which holds the entries that follow the relocated ones.
-func (m *Machine) appendCopies(run *Run) {
-	current, batch := m.relocation, m.pipelines.getNext(PipelineLive)
+func (d *departures) appendCopies(run *Run) {
+	current, batch := d.relocation, d.pipelines.getNext(PipelineLive)
 	run.slot, run.origin, run.after = current.source.slot, current.source.origin, current.through
 	batch.Record = run.appendItem(batch.Record, &batch.lastOrigin)
-	current.index = append(current.index, indexPoint{run.after, m.log.lastLocation})
-	m.log.recordRelocation()
+	current.index = append(current.index, indexPoint{run.after, d.log.lastLocation})
+	d.log.recordRelocation()
 }
 
 // recoverRun is commit for a run that is read from the log. One below the floor starts a relocation, which

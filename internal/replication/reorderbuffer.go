@@ -54,14 +54,38 @@ func (b *reorderBuffer) clear() {
 }
 
 // drainReorderBuffer appends the buffered runs that no longer follow a gap.
-func (m *Machine) drainReorderBuffer(stream *streamState) {
-	for len(stream.outOfOrderRuns) > 0 && m.tryAppendOrdered(stream, &stream.outOfOrderRuns[0], PipelineLive) {
+func (q *sequencer) drainReorderBuffer(stream *streamState) {
+	for len(stream.outOfOrderRuns) > 0 && q.tryAppendOrdered(stream, &stream.outOfOrderRuns[0], PipelineLive) {
 		stream.outOfOrderRuns = stream.outOfOrderRuns[1:]
 	}
 }
 
 // TakeDeferredCount returns how many pushed entries have arrived behind a backlog since the last call.
-func (m *Machine) TakeDeferredCount() (count int) {
-	count, m.reorderBuffer.deferredCount = m.reorderBuffer.deferredCount, 0
+func (q *sequencer) TakeDeferredCount() (count int) {
+	count, q.reorderBuffer.deferredCount = q.reorderBuffer.deferredCount, 0
 	return count
+}
+
+func (q *sequencer) appendWatermark(stream *streamState, watermark uint64) {
+	q.pipelines.appendRun(q.now, stream, &Run{slot: stream.replica.slot, origin: stream.origin, after: watermark}, PipelineLive)
+	q.drainReorderBuffer(stream)
+}
+
+func (q *sequencer) receivePushedRun(link *link, run *pushedRun, isAwaited bool) {
+	replica := link.replica
+	if !replica.canAppend() || q.pipelines.isLiveFull() {
+		return
+	}
+	stream := link.pushedStream
+	if stream == nil || stream.origin != run.origin {
+		stream = replica.getStream(run.origin)
+	}
+	if !run.isRelayed {
+		link.pushedStream, stream.originPeer, stream.isAwaitedByOrigin = stream, link.peer, isAwaited
+	}
+	if !q.tryAppendOrdered(stream, &run.Run, PipelineLive) {
+		q.reorderBuffer.add(q.now, stream, run.Run)
+	} else if len(stream.outOfOrderRuns) > 0 {
+		q.drainReorderBuffer(stream)
+	}
 }

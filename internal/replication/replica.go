@@ -42,7 +42,6 @@ type replica struct {
 
 	// These fields follow the shard map.
 	layout shardmap.Replicas
-	pairs  []pairState
 	seals  []sealState
 
 	isLogged bool // The record that created the replica is durable.
@@ -51,30 +50,18 @@ type replica struct {
 	// isInBatch is set while an unfinished batch drops the replica or installs its snapshot.
 	// Invariant: the replica then appends nothing and has no unapplied entry, which the store would apply to the wrong data.
 	isInBatch bool
-	// isMapConfirmed is set once some replica has proved itself current, since this process
-	// started, under a shard map no newer than this node's. The map was then not rolled back.
-	isMapConfirmed bool
-	// The replica has applied every write acknowledged before currentAsOf. It never decreases.
-	// Invariant: currentAsOf <= now, and a positive one implies isMapConfirmed.
-	currentAsOf time.Duration
+	replicaProof
 	required    requiredProof
-	ownProbes   probeQueue
 	installedAt time.Duration // The end of the last installation of a snapshot into an active replica, or 0.
-
-	// The replica has applied every entry stamped before completeAsOf, and its own before ownCompleteAsOf. 0 means no proof.
-	// Invariant: a positive completeAsOf <= currentAsOf, since it is the stronger claim.
-	completeAsOf, ownCompleteAsOf time.Duration
-	formerPairSeenAt              time.Duration // The last tick at which the shard had a former pair.
 
 	reclaim reclaimState
 	// The highest horizons that were loaded or installed, and that a member has reported, in Unix milliseconds.
 	loadedHorizon, remoteHorizon int64
 	// unverifiedEntries is what the replica recovered from its disk, or nil once a member has reported it.
-	// Invariant: it is not nil exactly while the slot is in Machine.unverified, from which the members learn to distrust it.
+	// Invariant: it is not nil exactly while the slot is in nodeState.unverified, from which the members learn to distrust it.
 	unverifiedEntries stream.Vector
 
-	handoffTargets []*handoffTarget
-	salvages       []*salvageState
+	replicaDeparture
 }
 
 func (r *replica) isFull() bool { return r.slot.kind() == shardmap.KindFull }
@@ -119,15 +106,7 @@ type link struct {
 	isActiveFull   bool // The member is in layout.Full.
 	isRetained     bool // The log keeps entries until the member has them.
 
-	// status is the newest one received in order.
-	// Invariant: status.currentAsOf <= status.asOf <= peer.echo, and synchronizedAsOf <= peer.echo.
-	// Only an echo shows that the member's report is newer than a local time.
-	status memberStatus
-	probes probeQueue
-	// The replica has applied all that the member had committed at synchronizedAsOf. 0 means never.
-	synchronizedAsOf time.Duration
-	// The replica has applied all that the member had stamped before completeAsOf.
-	completeAsOf time.Duration
+	linkProof
 }
 
 func (l *link) isFull() bool { return l.member.Kind == shardmap.KindFull }
@@ -204,7 +183,7 @@ type streamState struct {
 	overdue    uint64 // The same at the tick before. Entries up to it are fetched, not awaited.
 	isFetching bool   // Invariant: set exactly while a fetch in flight requests the stream.
 
-	heldSet         *heldSet // Invariant: not nil exactly while the stream is in Machine.heldStreams.
+	heldSet         *heldSet // Invariant: not nil exactly while the stream is in sequencer.heldStreams.
 	releasedThrough uint64   // No counter set up to this position is held again.
 
 	measured uint64 // The value of awaited when the failover timer last started.

@@ -26,7 +26,7 @@ func (s *replicaSet) findOrCreate(slot slot) *replica {
 	if existing := s.find(slot); existing != nil {
 		return existing
 	}
-	created := &replica{slot: slot, currentAsOf: -stream.UnknownLag}
+	created := &replica{slot: slot, replicaProof: replicaProof{currentAsOf: -stream.UnknownLag}}
 	for len(s.bySlot) <= int(slot) {
 		s.bySlot = append(s.bySlot, nil)
 	}

@@ -3,14 +3,26 @@ package replication
 import (
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/engine/wal"
 )
 
+// logRetainer decides which part of the log is still needed.
+//
+// The log is the only source for a restart's replay and for a peer's backlog. So an entry stays until
+// it is in a checkpoint and on every full replica, and a segment until that holds for all of its entries.
+type logRetainer struct {
+	*nodeState
+	reclaimer *reclaimer
+
+	blockedPeers []shardmap.NodeID
+}
+
 // BeginCheckpoint reports whether the store holds entries that are not durable in it.
 // If so, the driver makes the store durable and then calls FinishCheckpoint.
-func (m *Machine) BeginCheckpoint() (isNeeded bool) {
-	m.planRotation()
-	for _, replica := range m.replicas.all {
+func (g *logRetainer) BeginCheckpoint() (isNeeded bool) {
+	g.planRotation()
+	for _, replica := range g.replicas.all {
 		for _, stream := range replica.streams {
 			stream.checkpointing = stream.applied
 			isNeeded = isNeeded || replica.isFull() && stream.checkpointed < stream.applied
@@ -21,16 +33,16 @@ func (m *Machine) BeginCheckpoint() (isNeeded bool) {
 
 // planRotation closes a segment that holds entries, so that purged content leaves the log however little is written.
 // That gains nothing while an absent peer needs older segments.
-func (m *Machine) planRotation() {
-	if m.log.needsRotation() {
-		m.pipelines.getNext(PipelineLive).StartsSegment = true
-		m.logNode()
+func (g *logRetainer) planRotation() {
+	if g.log.needsRotation() {
+		g.pipelines.getNext(PipelineLive).StartsSegment = true
+		g.reclaimer.logNode()
 	}
 }
 
 // FinishCheckpoint records that the entries applied before BeginCheckpoint are durable in the store.
-func (m *Machine) FinishCheckpoint() {
-	for _, replica := range m.replicas.all {
+func (g *logRetainer) FinishCheckpoint() {
+	for _, replica := range g.replicas.all {
 		for _, stream := range replica.streams {
 			stream.checkpointed = stream.checkpointing
 		}
@@ -42,7 +54,7 @@ func (m *Machine) FinishCheckpoint() {
 // A full replica keeps entries for an absent peer without limit. Dropping them would leave the peer
 // to install a snapshot, and two replicas that each lack the other's truncated entries could never merge.
 // It keeps none for a joining replica that cannot copy: that has no entries of its own, and installs a snapshot later.
-func (m *Machine) getDisposable(s *streamState) uint64 {
+func (g *logRetainer) getDisposable(s *streamState) uint64 {
 	replica := s.replica
 	if replica.state == stateHandingOff {
 		return s.floor
@@ -52,7 +64,7 @@ func (m *Machine) getDisposable(s *streamState) uint64 {
 	}
 	disposable := s.checkpointed
 	for index, link := range replica.links {
-		if link.isRetained && (link.isActiveFull || !m.isCopyBlocked(link)) {
+		if link.isRetained && (link.isActiveFull || !g.isCopyBlocked(link)) {
 			disposable = min(disposable, s.remotes[index].committed)
 		}
 	}
@@ -64,12 +76,12 @@ func (m *Machine) getDisposable(s *streamState) uint64 {
 
 // HasAbsentPeer reports whether the log grows because a replica that needs its entries has been unreachable for a while,
 // or has no room to copy its shard.
-func (m *Machine) HasAbsentPeer() bool {
+func (g *logRetainer) HasAbsentPeer() bool {
 	isAbsent := func(link *link) bool {
 		isUnreachable := link.isRetained && link.peer.unreachableTicks >= packingDelayTicks
-		return isUnreachable || link.isActiveFull && m.isCopyBlocked(link)
+		return isUnreachable || link.isActiveFull && g.isCopyBlocked(link)
 	}
-	for _, replica := range m.replicas.all {
+	for _, replica := range g.replicas.all {
 		if slices.ContainsFunc(replica.links, isAbsent) {
 			return true
 		}
@@ -77,11 +89,11 @@ func (m *Machine) HasAbsentPeer() bool {
 	return false
 }
 
-func (m *Machine) findOldestNeeded(includesHandoffs bool) wal.Location {
-	oldest := m.pipelines.limitToUncommitted(m.log.lastLocation)
-	for _, replica := range m.replicas.all {
+func (g *logRetainer) findOldestNeeded(includesHandoffs bool) wal.Location {
+	oldest := g.pipelines.limitToUncommitted(g.log.lastLocation)
+	for _, replica := range g.replicas.all {
 		for _, stream := range replica.streams {
-			if disposable := m.getDisposable(stream); disposable < stream.committed && (includesHandoffs || replica.state != stateHandingOff) {
+			if disposable := g.getDisposable(stream); disposable < stream.committed && (includesHandoffs || replica.state != stateHandingOff) {
 				oldest = min(oldest, stream.locate(disposable))
 			}
 		}
@@ -89,26 +101,18 @@ func (m *Machine) findOldestNeeded(includesHandoffs bool) wal.Location {
 	return oldest
 }
 
-// planTruncation schedules the removal of unneeded segments, after a record that repeats
+// truncateBefore schedules the removal of the segments before that of keep, after a record that repeats
 // everything that recovery would otherwise learn from them.
-func (m *Machine) planTruncation() {
-	if !m.log.canTruncateBefore(m.log.lastLocation) {
+func (g *logRetainer) truncateBefore(keep wal.Location) {
+	if !g.log.canTruncateBefore(keep) {
 		return
 	}
-	m.beginRelocation()
-	keep := m.findOldestNeeded(true)
-	for _, read := range m.salvageReads {
-		keep = min(keep, read.location)
-	}
-	if !m.log.canTruncateBefore(keep) {
-		return
-	}
-	m.log.truncateBefore(keep)
-	batch := m.pipelines.getNext(PipelineLive)
+	g.log.truncateBefore(keep)
+	batch := g.pipelines.getNext(PipelineLive)
 	batch.TruncateBefore = keep
-	m.logNode()
-	for _, replica := range m.replicas.all {
-		m.pipelines.logReplica(replica, 0)
+	g.reclaimer.logNode()
+	for _, replica := range g.replicas.all {
+		g.pipelines.logReplica(replica, 0)
 		for _, stream := range replica.streams {
 			stream.truncate(keep.Segment())
 			floor := Run{slot: replica.slot, origin: stream.origin, after: min(stream.floor, stream.replicatedFloor)}

@@ -96,7 +96,7 @@ func (s *Salvage) Split(runs []Run) (unmerged []stream.Entry, _ error) {
 	return unmerged, nil
 }
 
-func (r *replica) findSalvage(source *streamState) *salvageState {
+func (r *replicaDeparture) findSalvage(source *streamState) *salvageState {
 	for _, state := range slices.Backward(r.salvages) {
 		if state.source == source {
 			return state
@@ -114,43 +114,51 @@ func (s *streamState) getHandoffEnd() uint64 {
 }
 
 // beginSalvage records that a receiver has refused the entry of source that follows after.
-func (m *Machine) beginSalvage(source *streamState, after uint64, rejectBefore int64) {
+func (d *departures) beginSalvage(source *streamState, after uint64, rejectBefore int64) {
 	replica, after := source.replica, max(after, source.floor)
 	if previous := replica.findSalvage(source); after < source.committed && (previous == nil || after < previous.after) {
-		destination := stream.Origin(m.options.Random())
+		destination := stream.Origin(d.options.Random())
 		replica.salvages = append(replica.salvages, &salvageState{source: source, after: after, through: after, destination: destination, rejectBefore: rejectBefore})
 	}
 }
 
-func (m *Machine) advanceSalvages(replica *replica) {
+func (d *departures) advanceSalvages(replica *replica) {
 	for _, state := range replica.salvages {
-		m.startSalvage(state)
+		d.startSalvage(state)
 	}
 }
 
 // startSalvage asks the driver to read the next entries, unless there are none or it is reading.
-func (m *Machine) startSalvage(state *salvageState) {
+func (d *departures) startSalvage(state *salvageState) {
 	if !state.isRunning && state.through < state.source.committed {
-		salvage := &Salvage{Plan: ReadPlan{Size: min(m.options.FetchSize, maxHandoffSize)}, options: m.options, state: state}
+		salvage := &Salvage{Plan: ReadPlan{Size: min(d.options.FetchSize, maxHandoffSize)}, options: d.options, state: state}
 		salvage.Plan.add(state.source, state.source.slot, state.through, state.source.committed)
-		m.salvageReads = append(m.salvageReads, salvageRead{salvage, salvage.Plan.From})
-		state.isRunning, m.actions.Salvages = true, append(m.actions.Salvages, salvage)
+		d.salvageReads = append(d.salvageReads, salvageRead{salvage, salvage.Plan.From})
+		state.isRunning, d.actions.Salvages = true, append(d.actions.Salvages, salvage)
 	}
 }
 
 // FinishSalvage records that the entries that Split returned are durable outside the log.
-func (m *Machine) FinishSalvage(now time.Duration, salvage *Salvage) {
-	m.now = now
-	m.salvageReads = slices.DeleteFunc(m.salvageReads, func(read salvageRead) bool { return read.salvage == salvage })
+func (d *departures) FinishSalvage(now time.Duration, salvage *Salvage) {
+	d.setNow(now)
+	d.salvageReads = slices.DeleteFunc(d.salvageReads, func(read salvageRead) bool { return read.salvage == salvage })
 	state, run := salvage.state, &salvage.mergeable
 	switch replica := state.source.replica; {
 	case run.count == 0 || replica.state != stateHandingOff:
 	case state.isRelocation:
-		m.appendCopies(run)
+		d.appendCopies(run)
 	default:
 		destination := replica.getStream(state.destination)
 		run.slot, run.origin, run.after = replica.slot, destination.origin, destination.appended
-		m.pipelines.appendRun(m.now, destination, run, PipelineLive)
+		d.pipelines.appendRun(d.now, destination, run, PipelineLive)
 	}
 	state.through, state.isRunning = state.through+salvage.readCount, false
+}
+
+// limitToSalvageReads returns location, or that of a salvage's read in progress if that is lower.
+func (d *departures) limitToSalvageReads(location wal.Location) wal.Location {
+	for _, read := range d.salvageReads {
+		location = min(location, read.location)
+	}
+	return location
 }

@@ -21,13 +21,13 @@ type sealState struct {
 	isSealed     bool
 }
 
-func (m *Machine) configureSeals(replica *replica) {
+func (c *configurator) configureSeals(replica *replica) {
 	previous := replica.seals
 	replica.seals = nil
 	for _, retired := range replica.layout.Retired {
 		if index := slices.IndexFunc(previous, func(s sealState) bool { return s.retired == retired }); index >= 0 {
 			replica.seals = append(replica.seals, previous[index])
-		} else if retired.Pair.Contains(m.getMember(replica)) {
+		} else if retired.Pair.Contains(c.getMember(replica)) {
 			replica.seals = append(replica.seals, sealState{retired: retired, target: replica.getCommitted()})
 		}
 	}
@@ -41,21 +41,21 @@ func (r *replica) restartSealChecks() {
 
 // advanceSeals requires that two full replicas hold the target, and that both report again
 // afterwards. Reports from different times could come from a disk that was lost in between.
-func (m *Machine) advanceSeals(replica *replica) {
-	for index := range replica.seals {
-		seal := &replica.seals[index]
-		isSynchronized := slices.ContainsFunc(replica.pairs, func(p pairState) bool { return p.pair == seal.retired.Pair && p.isSynchronized })
+func (r *replica) advanceSeals(now time.Duration) {
+	for index := range r.seals {
+		seal := &r.seals[index]
+		isSynchronized := slices.ContainsFunc(r.pairs, func(p pairState) bool { return p.pair == seal.retired.Pair && p.isSynchronized })
 		if isSynchronized != seal.isSynchronized {
-			*seal = sealState{retired: seal.retired, isSynchronized: isSynchronized, target: replica.getCommitted()}
+			*seal = sealState{retired: seal.retired, isSynchronized: isSynchronized, target: r.getCommitted()}
 		}
 		switch {
 		case seal.isSealed:
-		case replica.countHolders(seal.target, 0) < 2:
+		case r.countHolders(seal.target, 0) < 2:
 			seal.replicatedAt = 0
 		case seal.replicatedAt == 0:
-			seal.replicatedAt = m.now
+			seal.replicatedAt = now
 		default:
-			seal.isSealed = replica.countHolders(seal.target, seal.replicatedAt) >= 2
+			seal.isSealed = r.countHolders(seal.target, seal.replicatedAt) >= 2
 		}
 	}
 }
@@ -122,32 +122,4 @@ func (m *Machine) isReady(replica *replica) bool {
 		return replica.isMapConfirmed || slices.ContainsFunc(replica.layout.Members(), m.isDead)
 	}
 	return replica.state == stateServing && m.now-replica.currentAsOf <= maxReadyLag || m.isAwaitingOnlyDeadMembers(replica)
-}
-
-func (m *Machine) isDead(member shardmap.Member) bool {
-	node, _ := m.shardMap.FindNode(member.Node)
-	return node.IsDead
-}
-
-// isAwaitingOnlyDeadMembers reports whether a full replica has a dead member, and has caught up with all others.
-// Once an operator has accepted a loss, the reachable full replicas are enough: other nodes may be lost too,
-// and a log replica may be handing off.
-func (m *Machine) isAwaitingOnlyDeadMembers(replica *replica) bool {
-	isDead := func(link *link) bool { return m.isDead(link.member) }
-	isBehind := func(link *link) bool {
-		mayBeHandingOff := !link.isFull() && m.shardMap.HasLostMember(replica.layout)
-		isExempt := isDead(link) || m.isGivenUp(link) || mayBeHandingOff
-		return !isExempt && !m.isSynchronized(link)
-	}
-	return slices.ContainsFunc(replica.links, isDead) && !slices.ContainsFunc(replica.links, isBehind)
-}
-
-// isGivenUp reports whether the member of link is unreachable in a shard for which an operator has accepted a loss.
-func (m *Machine) isGivenUp(link *link) bool {
-	return link.peer.unreachableTicks >= startupGraceTicks && m.shardMap.HasLostMember(link.replica.layout)
-}
-
-// isSynchronized reports whether the replica has applied all that the member of link had committed StaleAfter ago.
-func (m *Machine) isSynchronized(link *link) bool {
-	return link.synchronizedAsOf > 0 && m.now-link.synchronizedAsOf <= StaleAfter
 }

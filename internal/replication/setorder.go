@@ -3,11 +3,17 @@ package replication
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
 )
 
+// maxOrderedLag is the age of the freshness proof up to which a replica holds sets.
+const maxOrderedLag = 2 * StaleAfter
+
+// sequencer appends the entries of other origins: each stream without a gap, and each counter set after its increments.
+//
 // A counter set subtracts the increments that its origin had applied. Streams are applied independently, so a replica
 // that lacks some of those, as after an outage or a lost message, would read too low. It therefore holds the stream
 // before the set until it has the other streams up to the positions of a witness: a member that has the set.
@@ -16,9 +22,13 @@ import (
 // a lower timestamp, so it need not wait for a stream that is held at a later one. The earliest set thus always advances.
 //
 // A held stream confirms no write. So a replica that has been stale for a while, and may have a long backlog, holds nothing.
+type sequencer struct {
+	*nodeState
+	relayer *relayer
 
-// maxOrderedLag is the age of the freshness proof up to which a replica holds sets.
-const maxOrderedLag = 2 * StaleAfter
+	reorderBuffer reorderBuffer
+	heldStreams   []*streamState
+}
 
 // heldSet is the entry that follows the appended position of its stream. The entries from there on are in the reorder buffer, or are fetched again.
 type heldSet struct {
@@ -31,9 +41,9 @@ type heldSet struct {
 	coveredThrough uint64
 }
 
-func (m *Machine) ordersSets(replica *replica) bool {
-	hasRecentProof := replica.currentAsOf > 0 && m.now-replica.currentAsOf <= maxOrderedLag
-	return replica.isFull() && hasRecentProof && replica.canAppend()
+func (r *replica) ordersSets(now time.Duration) bool {
+	hasRecentProof := r.currentAsOf > 0 && now-r.currentAsOf <= maxOrderedLag
+	return r.isFull() && hasRecentProof && r.canAppend()
 }
 
 // getPreceding returns the position up to which the entries are applied before any that is appended to pipelineID now.
@@ -45,18 +55,18 @@ func (s *streamState) getPreceding(pipelineID Pipeline) uint64 {
 }
 
 // tryAppendOrdered is tryAppendRun, but stops before a counter set whose prerequisites are missing.
-func (m *Machine) tryAppendOrdered(stream *streamState, run *Run, pipelineID Pipeline) bool {
+func (q *sequencer) tryAppendOrdered(stream *streamState, run *Run, pipelineID Pipeline) bool {
 	isUnchecked := run.lastSequence() > max(stream.appended, stream.releasedThrough) && !run.hasNoCounterSet
-	if !isUnchecked || !stream.canBeExtendedBy(run, pipelineID) || !m.ordersSets(stream.replica) {
-		return m.tryAppendRun(stream, run, pipelineID)
+	if !isUnchecked || !stream.canBeExtendedBy(run, pipelineID) || !stream.replica.ordersSets(q.now) {
+		return q.tryAppendRun(stream, run, pipelineID)
 	}
 	if stream.heldSet != nil {
 		return false
 	}
 	if !run.mayHaveCounterSet() {
-		return m.tryAppendRun(stream, run, pipelineID)
+		return q.tryAppendRun(stream, run, pipelineID)
 	}
-	return m.tryAppendUntilHeldSet(stream, run, pipelineID)
+	return q.tryAppendUntilHeldSet(stream, run, pipelineID)
 }
 
 // mayHaveCounterSet spares a live run the allocations of listCounterSets.
@@ -69,27 +79,27 @@ func (r Run) mayHaveCounterSet() bool {
 	return r.isPacked
 }
 
-func (m *Machine) tryAppendUntilHeldSet(stream *streamState, run *Run, pipelineID Pipeline) bool {
+func (q *sequencer) tryAppendUntilHeldSet(stream *streamState, run *Run, pipelineID Pipeline) bool {
 	run.trim(stream.appended, run.lastSequence())
 	for set := range run.listCounterSets(stream.releasedThrough) {
-		if m.findTargets(stream, &set, pipelineID); set.hasTargets && len(set.targets) == 0 {
+		if q.findTargets(stream, &set, pipelineID); set.hasTargets && len(set.targets) == 0 {
 			continue
 		}
 		run.unpack()
 		preceding := *run
 		preceding.trim(run.after, set.sequence-1)
-		m.tryAppendRun(stream, &preceding, pipelineID)
-		stream.heldSet, m.heldStreams = &set, append(m.heldStreams, stream)
+		q.tryAppendRun(stream, &preceding, pipelineID)
+		stream.heldSet, q.heldStreams = &set, append(q.heldStreams, stream)
 		return false
 	}
-	return m.tryAppendRun(stream, run, pipelineID)
+	return q.tryAppendRun(stream, run, pipelineID)
 }
 
 // findWitness returns a connected full replica that has reported the entry at sequence, or else its origin, which has pushed it.
-func (m *Machine) findWitness(stream *streamState, sequence uint64) (witness *link) {
+func (q *sequencer) findWitness(stream *streamState, sequence uint64) (witness *link) {
 	for index, link := range stream.replica.links {
 		switch hasReported := stream.remotes[index].committed >= sequence; {
-		case !link.isFull() || m.isSilent(link.peer):
+		case !link.isFull() || q.isSilent(link.peer):
 		case hasReported && link.peer.isInOrder:
 			return link
 		case hasReported || link.peer == stream.originPeer && witness == nil:
@@ -100,8 +110,8 @@ func (m *Machine) findWitness(stream *streamState, sequence uint64) (witness *li
 }
 
 // findTargets fills in the witness's positions that do not precede an entry in pipelineID. Without a witness there is nothing to wait for.
-func (m *Machine) findTargets(stream *streamState, set *heldSet, pipelineID Pipeline) {
-	witness := m.findWitness(stream, set.sequence)
+func (q *sequencer) findTargets(stream *streamState, set *heldSet, pipelineID Pipeline) {
+	witness := q.findWitness(stream, set.sequence)
 	if set.hasTargets = witness == nil || witness.peer.isInOrder; witness == nil || !set.hasTargets {
 		return
 	}
@@ -114,46 +124,47 @@ func (m *Machine) findTargets(stream *streamState, set *heldSet, pipelineID Pipe
 }
 
 // isSupplied reports whether a connected member has the next entry of stream.
-func (m *Machine) isSupplied(stream *streamState) bool {
+func (q *sequencer) isSupplied(stream *streamState) bool {
 	return slices.ContainsFunc(stream.replica.links, func(link *link) bool {
-		return link.isAheadIn(stream) && !m.isSilent(link.peer)
+		return link.isAheadIn(stream) && !q.isSilent(link.peer)
 	})
 }
 
 // advanceHeldSet removes the targets that the stream's held set has reached, and reports whether it may be appended.
-func (m *Machine) advanceHeldSet(stream *streamState) bool {
+func (q *sequencer) advanceHeldSet(stream *streamState) bool {
 	set := stream.heldSet
-	if !m.ordersSets(stream.replica) {
+	if !stream.replica.ordersSets(q.now) {
 		return true
 	}
 	if !set.hasTargets {
-		m.findTargets(stream, set, PipelineLive)
+		q.findTargets(stream, set, PipelineLive)
 	}
 	set.targets = slices.DeleteFunc(set.targets, func(target probeTarget) bool { return target.stream.getPreceding(PipelineLive) >= target.sequence })
 	isAwaited := func(target probeTarget) bool {
 		other := target.stream
 		isHeldLater := other.heldSet != nil && other.heldSet.timestamp >= set.timestamp
-		return other.getPreceding(PipelineLive) < other.appended || !isHeldLater && m.isSupplied(other)
+		return other.getPreceding(PipelineLive) < other.appended || !isHeldLater && q.isSupplied(other)
 	}
 	return set.hasTargets && !slices.ContainsFunc(set.targets, isAwaited)
 }
 
 // releaseHeldSets appends the held sets whose prerequisites have arrived. One release can allow the next.
-func (m *Machine) releaseHeldSets() {
+func (q *sequencer) releaseHeldSets() {
 	for {
-		index := slices.IndexFunc(m.heldStreams, m.advanceHeldSet)
+		index := slices.IndexFunc(q.heldStreams, q.advanceHeldSet)
 		if index < 0 {
 			return
 		}
-		stream := m.heldStreams[index]
+		stream := q.heldStreams[index]
 		stream.releasedThrough = stream.heldSet.sequence
 		if len(stream.heldSet.targets) == 0 {
 			stream.releasedThrough = max(stream.releasedThrough, stream.heldSet.coveredThrough)
 		}
-		stream.heldSet, m.heldStreams, m.needsFetchPlan = nil, slices.Delete(m.heldStreams, index, index+1), true
+		stream.heldSet, q.heldStreams = nil, slices.Delete(q.heldStreams, index, index+1)
+		q.scheduleFetchPlan()
 		if stream.replica.canAppend() {
-			m.drainReorderBuffer(stream)
-			m.pipelines.scheduleCommit(m.now, 0)
+			q.drainReorderBuffer(stream)
+			q.pipelines.scheduleCommit(q.now, 0)
 		}
 	}
 }
@@ -179,4 +190,18 @@ func (f *Fetch) InspectRuns(runs []Run) {
 			break
 		}
 	}
+}
+
+// tryAppendRun appends the new entries of a run. It returns false if they cannot be appended yet.
+func (q *sequencer) tryAppendRun(stream *streamState, run *Run, pipelineID Pipeline) bool {
+	if run.lastSequence() <= stream.appended {
+		return true
+	}
+	if !stream.canBeExtendedBy(run, pipelineID) {
+		return false
+	}
+	run.trim(stream.appended, run.lastSequence())
+	q.pipelines.appendRun(q.now, stream, run, pipelineID)
+	q.relayer.recordRelayableRun(stream, run)
+	return true
 }

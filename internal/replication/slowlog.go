@@ -13,18 +13,18 @@ const (
 	commitTimeValidity = 2 * time.Second
 )
 
-func (m *Machine) reportLogSpeed() {
-	if isSlow := m.pipelines.estimateCommitTime(m.now) > slowCommitTime; isSlow != m.hasSlowLog {
-		m.hasSlowLog = isSlow
-		for _, peer := range m.sessions.peers {
+func (f *failoverMonitor) reportLogSpeed() {
+	if isSlow := f.pipelines.estimateCommitTime(f.now) > slowCommitTime; isSlow != f.hasSlowLog {
+		f.hasSlowLog = isSlow
+		for _, peer := range f.sessions.peers {
 			peer.isMessageDue = true
 		}
 	}
 }
 
 // shouldDivertWrites reports whether another full replica would acknowledge the replica's writes much sooner.
-func (m *Machine) shouldDivertWrites(replica *replica) bool {
-	return m.hasSlowLog && m.pipelines.estimateCommitTime(m.now) > divertingCommitTime && replica.hasFastPartner()
+func (f *failoverMonitor) shouldDivertWrites(replica *replica) bool {
+	return f.hasSlowLog && f.pipelines.estimateCommitTime(f.now) > divertingCommitTime && replica.hasFastPartner()
 }
 
 // hasFastPartner reports whether a remote full replica confirms in time, and has no slow log.

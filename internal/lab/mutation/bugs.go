@@ -10,7 +10,7 @@ var (
 		"c.uses[number].distinctCount--", "")
 	OmitMissingShard = NewBug("omit a missing shard", "router/routing/merge.go",
 		"result.Missing = g.Shards.", "result.Missing = g.Shards.Subtract(shard.SetOf(0)).")
-	NeverReportStale = NewBug("never report stale", "replication/proof.go",
+	NeverReportStale = NewBug("never report stale", "replication/freshness.go",
 		"coverage.MaxLag <= StaleAfter", "true")
 	BreakTiesByArrival = NewBug("break register ties by arrival", "engine/crdt/stamp.go",
 		"cmp.Compare(s.Origin, other.Origin), cmp.Compare(s.Floor, other.Floor)", "0")

@@ -32,7 +32,7 @@ var promiseBugs = []plantedBug{
 
 // ruleBugs each remove one rule of the protocol, to show that the rule is needed and that the simulation reaches it.
 var ruleBugs = []plantedBug{
-	{mutation.NewBug("date a status by its receipt", "replication/receive.go", "asOf: echo", "asOf: m.now"), "freshness"},
+	{mutation.NewBug("date a status by its receipt", "replication/proof.go", "asOf: echo", "asOf: v.now"), "freshness"},
 	{mutation.NewBug("mark a pair synchronized without catching up", "replication/proof.go", "replica.isMapConfirmed && pair", "pair"), "freshness|catch-up"},
 	{mutation.NewBug("trust a status after a lost message", "replication/receive.go", "link != nil && peer.isInOrder", "link != nil"), "freshness"},
 	{mutation.NewBug("acknowledge a duplicate at once", "replication/write.go", "range replica.streams {", "range replica.streams[:0] {"), "durability|freshness"},
@@ -40,19 +40,19 @@ var ruleBugs = []plantedBug{
 	{mutation.NewBug("count committed entries as applied", "replication/proof.go", "return s.committed", "return s.applied"), "freshness"},
 	{mutation.NewBug("raise the watermark on one replica", "replication/replica.go", "min(s.getReplicated(), s.committed)", "s.committed"), "durability"},
 	{mutation.NewBug("serve from an empty disk", "replication/proof.go", "replica.isInitialized && !isBehind", "!isBehind"), "catch-up"},
-	{mutation.NewBug("ignore a newer catalog", "replication/receive.go", " || received.catalogVersion > m.catalogVersion", ""), "schema order"},
-	{mutation.NewBug("ignore a newer map", "replication/receive.go", "received.epoch > m.shardMap.Epoch || ", ""), "freshness|durability"},
+	{mutation.NewBug("ignore a newer catalog", "replication/receive.go", " || received.catalogVersion > r.catalogVersion", ""), "schema order"},
+	{mutation.NewBug("ignore a newer map", "replication/receive.go", "received.epoch > r.shardMap.Epoch || ", ""), "freshness|durability"},
 	{mutation.NewBug("forget a pair without a seal", "cluster/shardmap/transition.go", "return isSealed(id, retired, reports, draft)", "return true"), "freshness|durability"},
 	{mutation.NewBug("keep coverage across a seal", "replication/proof.go", "state.isSynchronized = previous[index].isSynchronized", "state = previous[index]"), "freshness"},
 	{mutation.NewBug("count pairs before their replicas are ready", "cluster/shardmap/replicas.go", " && r.Next.IsAnnounced", ""), "availability"},
 	{mutation.NewBug("skip the replay after a snapshot", "storagenode/storage/storage.go", "return s.replay(&snapshot.Replay, apply)", "return nil"), "storage|freshness|convergence"},
 	{mutation.NewBug("truncate before a checkpoint", "replication/retention.go", "disposable := s.checkpointed", "disposable := s.committed"), "freshness|durability|convergence|catch-up"},
 	{mutation.NewBug("keep the watermarks of lost entries", "cluster/membership/planner/loss.go", "*replicas = replicas.RecreateLogReplicas(draft.Epoch)", ""), "convergence"},
-	{mutation.NewBug("wait for unreachable members after a loss", "replication/seal.go", " || m.isGivenUp(link)", ""), "convergence"},
-	{mutation.NewBug("require a proof for every salvage", "replication/handoff.go", "|| isRecreated &&", "&& isRecreated &&"), "convergence"},
+	{mutation.NewBug("wait for unreachable members after a loss", "replication/nodestate.go", " || n.isGivenUp(link)", ""), "convergence"},
+	{mutation.NewBug("require a proof for every salvage", "replication/handoffreceiver.go", "|| isRecreated &&", "&& isRecreated &&"), "convergence"},
 	{mutation.NewBug("rewrite one tail block", "engine/wal/block.go", "(w.tailIndex + 1) % tailBlockCount", "0"), "durability"},
-	{mutation.NewBug("raise a floor without a proof", "replication/floor.go", "completeAsOf - m.now - maxClockDifference", "0"), "write order"},
-	{mutation.NewBug("let every replica clear entities", "replication/clearing.go", "layout.Full[0] != m.options.Self || ", ""), "retention"},
+	{mutation.NewBug("raise a floor without a proof", "replication/floor.go", "completeAsOf - k.now - maxClockDifference", "0"), "write order"},
+	{mutation.NewBug("let every replica clear entities", "replication/clearing.go", "layout.Full[0] != w.options.Self || ", ""), "retention"},
 	{mutation.NewBug("clear at the time of the entry", "engine/crdt/stamp.go", "cmp.Or(op.ClearedThrough, timestamp)", "timestamp"), "retention"},
 	{mutation.NewBug("free entities without clearing them", "engine/crdt/expiry.go", "return !c.hasOp() && ", "return "), "retention"},
 	{mutation.NoDeduplicationInPacks, "counter"},
@@ -68,7 +68,7 @@ var routingBugs = []plantedBug{
 		"for index, request := range f.requests { for at := range f.reply.Replies[index].Failures { f.reply.Replies[index].Failures[at].Index += index }"), "durability|refusal"},
 	{mutation.Bug{Name: "the wait moves to after stamping", Edits: []mutation.Edit{
 		{File: "internal/router/routing/writeround.go", Old: "true, w.receivedAt.Add(delay),", New: "true, w.receivedAt,"},
-		{File: "internal/replication/write.go", Old: "m.scheduleWrite(write.PushDelay)", New: "m.scheduleWrite(min(write.PushDelay, 1) * storageapi.MaxEventualRoundInterval)"},
+		{File: "internal/replication/write.go", Old: "w.scheduleWrite(write.PushDelay)", New: "w.scheduleWrite(min(write.PushDelay, 1) * storageapi.MaxEventualRoundInterval)"},
 	}}, "push delay"},
 	{mutation.NewBug("check the connection only before the wait", "router/routing/writeframe.go", "!request.owner.IsAbandoned(now)", "true"), "abandonment"},
 	{mutation.NewBug("send no fence", "router/routing/writefence.go", "w.skipsFences || ", "true || "), "read your writes"},
@@ -79,9 +79,9 @@ var routingRuleBugs = []plantedBug{
 	{mutation.NewBug("report a refusal after an unknown outcome", "router/routing/write.go", "Unknown: w.mayBeLogged[opIndex]", "Unknown: false"), "refusal"},
 	{mutation.NewBug("fail over every op", "router/routing/write.go", "pinned := w.findPinnedEntities(opIndexes, outcomes, isBounded)", "pinned := map[uint64]bool{}"), "write order"},
 	{mutation.NewBug("ignore the first origin's timestamp", "router/routing/write.go", "IsInRound: call.IsInRound, After: w.After()", "IsInRound: call.IsInRound, After: w.token"), "write order"},
-	{mutation.NewBug("stay current after a fence's timeout", "replication/fence.go", "required.asOf = max(required.asOf, fence.startedAt)", "if m.now > fence.startedAt+fenceTimeout { return true }"), "read your writes"},
-	{mutation.NewBug("stay current in a pause", "replication/proof.go", "freshness.expiry = m.now + storageapi.ServingLease", "_ = storageapi.ServingLease"), "read your writes"},
-	{mutation.NewBug("need no proof after a pause", "replication/fence.go", "replica.required.asOf = m.now", "_ = replica"), "read your writes"},
+	{mutation.NewBug("stay current after a fence's timeout", "replication/fence.go", "required.asOf = max(required.asOf, fence.startedAt)", "if f.now > fence.startedAt+fenceTimeout { return true }"), "read your writes"},
+	{mutation.NewBug("stay current in a pause", "replication/proof.go", "freshness.expiry = v.now + storageapi.ServingLease", "_ = storageapi.ServingLease"), "read your writes"},
+	{mutation.NewBug("need no proof after a pause", "replication/proof.go", "replica.required.asOf = v.now", "_ = replica"), "read your writes"},
 	{mutation.NewBug("take a hello for positions", "replication/barrier.go", "link.peer.positionsEcho", "link.peer.echo"), "read your writes"},
 	{mutation.NewBug("hedge an op without an op_id", "router/routing/writehedge.go", "return !w.ops[opIndex].HasIdentity", "return false"), "write order"},
 	{mutation.NewBug("let one side of a hedge refuse an op", "router/routing/writehedge.go", "failure.Unknown || !slices.ContainsFunc(other.failures, isRefusal)", "_ = isRefusal; failure.Unknown"), "refusal"},
@@ -111,13 +111,13 @@ var weightsRuleBugs = []plantedBug{
 // invariantBugs each corrupt the Machine's state.
 var invariantBugs = []plantedBug{
 	{mutation.NewBug("apply one stream in two pipelines", "replication/commit.go", " && s.getPreceding(pipelineID) == s.appended", ""), "invariant"},
-	{mutation.NewBug("keep the links of a removed replica", "replication/configure.go", "m.setLinks(replica, nil)", ""), "invariant"},
-	{mutation.NewBug("miss a confirmation", "replication/receive.go", "m.writes.recordConfirmation()", ""), "invariant"},
+	{mutation.NewBug("keep the links of a removed replica", "replication/configure.go", "c.setLinks(replica, nil)", ""), "invariant"},
+	{mutation.NewBug("miss a confirmation", "replication/receive.go", "r.writer.writes.recordConfirmation()", ""), "invariant"},
 }
 
 // invariantRuleBugs are further ones, which only -all-bugs plants.
 var invariantRuleBugs = []plantedBug{
-	{mutation.NewBug("date a status by its receipt", "replication/receive.go", "asOf: echo", "asOf: m.now"), "invariant"},
+	{mutation.NewBug("date a status by its receipt", "replication/proof.go", "asOf: echo", "asOf: v.now"), "invariant"},
 	{mutation.NewBug("serve from an empty disk", "replication/proof.go", "replica.isInitialized && !isBehind", "!isBehind"), "invariant"},
 	{mutation.NewBug("truncate before a checkpoint", "replication/retention.go", "disposable := s.checkpointed", "disposable := s.committed"), "invariant"},
 	{mutation.Bug{Name: "drop a replica before its handoff", Edits: []mutation.Edit{
@@ -125,7 +125,7 @@ var invariantRuleBugs = []plantedBug{
 		{File: "internal/replication/commit.go", Old: "case replica.state == stateDropping:", New: "case replica.isRemoved():"},
 	}}, "invariant"},
 	{mutation.NewBug("never end a fetch", "replication/fetch.go", "stream.isFetching = false", "_ = stream"), "invariant"},
-	{mutation.NewBug("reclaim on an unlogged promise", "replication/reclaim.go", "promised := m.promise.durableRejectBefore", "promised := m.promise.rejectBefore"), "invariant"},
+	{mutation.NewBug("reclaim on an unlogged promise", "replication/reclaim.go", "promised := c.promise.durableRejectBefore", "promised := c.promise.rejectBefore"), "invariant"},
 }
 
 // skipInvariants lets a run continue until a bug breaks a guarantee, which shows that the guarantee's checker works.
