@@ -35,6 +35,7 @@ const (
 	MaxSourceNameBytes = 256
 	MaxCursorHits      = 20_000   // A cursor that covers this many hits has no next page.
 	MaxAnswerBytes     = 32 << 20 // Of the hits of one query.
+	MaxDimensions      = 1024     // Of a vector.
 	MaxBoost           = 1e15     // In magnitude.
 
 	MaxRerankCandidates  = 2000

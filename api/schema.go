@@ -36,12 +36,14 @@ type DeletedCollection struct {
 
 // Field declares one field of a collection.
 type Field struct {
-	// Type is counter, set, weights, keyword, keywords, text, number, boolean, timestamp or json.
+	// Type is counter, set, weights, keyword, keywords, text, number, boolean, timestamp, json or vector.
 	Type string `json:"type"`
 	// TTL is the lifetime of a set's elements, such as "168h". It cannot be changed later.
 	TTL string `json:"ttl,omitempty"`
 	// HalfLife, such as "1h", makes a counter decay, and is required for weights. It cannot be changed later.
 	HalfLife string `json:"half_life,omitempty"`
+	// Dimensions, from 1 to MaxDimensions, is required for a vector. It cannot be changed later.
+	Dimensions int `json:"dimensions,omitempty"`
 }
 
 // RankProfile defines the base score

@@ -129,7 +129,7 @@ func (a *Assessment) assessOp(s *Store, payload []byte) (impact Impact) {
 	for _, change := range a.op.Changes {
 		if value := schema.Value(change.Bytes); change.Kind == operation.KindSet {
 			addedBytes += int(measureValue(value) - sizes[change.Field])
-			if isLarge && !value.IsAbsent() && value.Type() != schema.TypeJSON {
+			if isLarge && isIndexedBySize(value) {
 				valueIndexBytes, valueBuildBytes := index.EstimateIndexBytes(target.Collection, value)
 				indexBytes, buildBytes = indexBytes+valueIndexBytes, buildBytes+valueBuildBytes
 			}
@@ -170,9 +170,14 @@ func onlySetsWeights(op *operation.Op) bool {
 	})
 }
 
+// isIndexedBySize reports whether the postings of value grow with its size.
+func isIndexedBySize(value schema.Value) bool {
+	return !value.IsAbsent() && value.Type() != schema.TypeJSON && value.Type() != schema.TypeVector
+}
+
 // measureValue returns the size of a value's body, or 0 if that is fixed.
 func measureValue(value schema.Value) int32 {
-	if value.IsAbsent() || !slices.Contains([]schema.Type{schema.TypeKeyword, schema.TypeKeywords, schema.TypeText, schema.TypeJSON}, value.Type()) {
+	if value.IsAbsent() || !slices.Contains([]schema.Type{schema.TypeKeyword, schema.TypeKeywords, schema.TypeText, schema.TypeJSON, schema.TypeVector}, value.Type()) {
 		return 0
 	}
 	return int32(len(value.Bytes()))

@@ -198,7 +198,7 @@ func (f *Follower) readValues(reader *codec.Reader, fields []schema.Field) bool 
 		if index >= len(fields) {
 			continue // The node's index has a newer schema than its catalog, so no op has written the field.
 		}
-		if !isIndexValue(value, fields[index].Type) {
+		if !isIndexValue(value, fields[index].Type, fields[index].Dimensions) {
 			reader.Failf("the value of field %q is not a %s", fields[index].Name, fields[index].Type)
 		}
 		f.values = append(f.values, value)
@@ -223,13 +223,16 @@ func (f *Follower) Close() []byte {
 }
 
 // isIndexValue reports whether index.Put accepts value for a field of fieldType. A timestamp can have a score time.
-func isIndexValue(value schema.Value, fieldType schema.Type) bool {
+func isIndexValue(value schema.Value, fieldType schema.Type, dimensions int) bool {
 	const scoreTimeBytes = 8
 	if value.IsTimestamp() && len(value) > scoreTimeBytes && !value.IsWellFormed() {
 		value = value[:len(value)-scoreTimeBytes]
 	}
 	if value.IsAbsent() {
 		return true
+	}
+	if fieldType == schema.TypeVector {
+		return value.IsVector(dimensions)
 	}
 	if value.Type() == schema.TypeKeywords {
 		reader := codec.NewReader(value.Bytes())

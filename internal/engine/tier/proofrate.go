@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"math"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -31,6 +32,9 @@ func (r *proofRates) findRate(plan *query.Plan, hasViewer bool) *proofRate {
 	shape = codec.AppendBool(codec.AppendBool(codec.AppendBool(shape, hasViewer), len(plan.Text) > 0), plan.PageAfter != nil)
 	shape = append(codec.AppendBool(shape, plan.SumsBoosts), byte(len(plan.Caps.GroupHits)), byte(plan.Caps.ValueField))
 	shape = codec.AppendBool(shape, plan.Projection.IsSet)
+	if similarity := &plan.Similarity; similarity.IsSet() { // The higher its weight, the fewer pages are proven.
+		shape = codec.AppendBool(append(shape, byte(math.Ilogb(similarity.Weight))), similarity.IsExact)
+	}
 	for index := range plan.Filters {
 		shape = append(shape, byte(plan.Filters[index].Field), byte(plan.Filters[index].Operator))
 	}

@@ -150,7 +150,15 @@ func (s *Search) yieldOrStop() {
 
 // FindUnproven returns those of shards whose tail may hold a hit of group that precedes last, which is nil for a short page.
 // shards must be among those of the last SearchShards.
-func (s *Search) FindUnproven(shards shard.Set, group int, last *query.Hit) (unproven shard.Set) {
+func (s *Search) FindUnproven(shards shard.Set, group int, last *query.Hit) shard.Set {
+	return s.findUnprovenWithBonus(shards, group, last, s.scope.ComputeMaxBonus(s.plan))
+}
+
+// findUnprovenWithBonus is FindUnproven for a tail in which no bonus exceeds maxBonus.
+func (s *Search) findUnprovenWithBonus(shards shard.Set, group int, last *query.Hit, maxBonus float64) (unproven shard.Set) {
+	if last != nil && maxBonus != 0 {
+		last = &query.Hit{Score: query.SubtractBonus(last.Score, maxBonus)}
+	}
 	maxBoost := s.findMaxBoost(group)
 	shards = s.restrictByFilters(shards, last, maxBoost)
 	if len(s.plan.Sources) == 0 {

@@ -39,18 +39,19 @@ func (p *Plan) readProjection(reader *codec.Reader) {
 //	2 bytes   the length of the name of its source
 //	8 bytes   its usual score
 //	2 bytes   the number of words
+//	8 bytes   its cosine, or 0
 //	8 bytes   for each word of the entity's row
 //	8 bytes   for each of Projection.ValueFields: the key of the value, or 0 if that is absent
 //	the name of its source, and then its entity.Template without padding
 type Candidate []byte
 
-const candidateHeaderBytes = 15
+const candidateHeaderBytes = 23
 
 // AppendCandidate appends a Candidate up to its template. source may be the zero value.
 func AppendCandidate(buffer []byte, score float64, words, valueKeys []uint64, source *Source) []byte {
 	buffer = binary.LittleEndian.AppendUint16(append(buffer, 0), uint16(source.RerankGroup))
 	buffer = codec.AppendFloat64(binary.LittleEndian.AppendUint16(buffer, uint16(len(source.Name))), score)
-	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(words)))
+	buffer = codec.AppendFloat64(binary.LittleEndian.AppendUint16(buffer, uint16(len(words))), 0)
 	for _, numbers := range [...][]uint64{words, valueKeys} {
 		for _, number := range numbers {
 			buffer = codec.AppendUint64(buffer, number)
@@ -81,6 +82,14 @@ func (c Candidate) Group() int { return int(binary.LittleEndian.Uint16(c[1:])) }
 
 // Score returns the usual score, which the Hit of a Draw lacks.
 func (c Candidate) Score() float64 { return math.Float64frombits(binary.LittleEndian.Uint64(c[5:])) }
+
+// Cosine returns that of the plan's Similarity, or 0.
+func (c Candidate) Cosine() float64 { return math.Float64frombits(binary.LittleEndian.Uint64(c[15:])) }
+
+// SetCosine sets the result of Cosine.
+func (c Candidate) SetCosine(cosine float64) {
+	binary.LittleEndian.PutUint64(c[15:], math.Float64bits(cosine))
+}
 
 // Word returns a word of the row. That of a field that the node does not know yet is 0, the initial value.
 func (c Candidate) Word(position int) uint64 {

@@ -26,6 +26,7 @@ func (p *Plan) IsolateDraw(filters []Condition) Plan {
 	isolated.Filters = append(append(filters[:0], p.Filters...), p.Draw.Filters...)
 	isolated.Draw.Filters, isolated.Draw.ReplacesSearch = nil, true
 	isolated.HasIDs, isolated.IDs, isolated.PageAfter, isolated.IncludesDeleted = false, nil, nil, false
+	isolated.Similarity.IsOptional = true
 	if p.Caps.IsSet() {
 		isolated.Caps, isolated.Sources = Caps{}, slices.Clone(p.Sources)
 		for index := range isolated.Sources {

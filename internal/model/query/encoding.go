@@ -34,6 +34,7 @@ const (
 	extensionProjection
 	extensionDraw
 	extensionWeightedSources
+	extensionSimilarity
 )
 
 func (p *Plan) appendExtensions(buffer []byte) []byte {
@@ -55,6 +56,9 @@ func (p *Plan) appendExtensions(buffer []byte) []byte {
 	if p.Draw.Count > 0 {
 		buffer = p.Draw.appendTo(append(buffer, extensionDraw))
 	}
+	if p.Similarity.IsSet() {
+		buffer = p.Similarity.appendTo(append(buffer, extensionSimilarity))
+	}
 	return buffer
 }
 
@@ -62,6 +66,7 @@ func (p *Plan) readExtensions(reader *codec.Reader) {
 	p.IncludesDeleted, p.ClearedVersion, p.ViewerClearedVersion = false, 0, 0
 	p.SumsBoosts, p.Caps = false, Caps{GroupHits: p.Caps.GroupHits[:0]}
 	p.Projection, p.Draw = Projection{ValueFields: p.Projection.ValueFields[:0]}, Draw{Filters: p.Draw.Filters[:0]}
+	p.Similarity = Similarity{}
 	for reader.Len() > 0 {
 		switch tag := reader.Byte(); tag {
 		case extensionComposition:
@@ -76,6 +81,8 @@ func (p *Plan) readExtensions(reader *codec.Reader) {
 			p.readProjection(reader)
 		case extensionDraw:
 			p.Draw.decode(reader)
+		case extensionSimilarity:
+			p.Similarity.decode(reader)
 		default:
 			reader.Failf("plan extension %d is unknown", tag)
 		}

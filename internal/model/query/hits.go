@@ -41,6 +41,8 @@ type Hits struct {
 	Data  []byte
 	// Candidates counts the entities that the search examined.
 	Candidates int
+	// IsApproximate is set if a search with a Similarity has ended before it could prove that no better hit exists.
+	IsApproximate bool
 }
 
 // Reset empties the sequence and keeps its memory.

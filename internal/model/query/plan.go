@@ -116,6 +116,7 @@ type Plan struct {
 	DecayTime  int64
 	Projection Projection
 	Draw       Draw
+	Similarity Similarity
 }
 
 // Scope is the part of a query that is particular to one call.
@@ -174,7 +175,7 @@ func (s *Scope) countFilterKeys(filters []Condition) (keyCount int) {
 	return keyCount
 }
 
-// IsComposed reports whether the plan has caps, summed boosts, or a source with a name, a RerankGroup, text or weights.
+// IsComposed reports whether the plan has caps, summed boosts, a similarity, or a source with a name, a RerankGroup, text or weights.
 func (p *Plan) IsComposed() bool {
 	for index := range p.Sources {
 		source := &p.Sources[index]
@@ -182,5 +183,5 @@ func (p *Plan) IsComposed() bool {
 			return true
 		}
 	}
-	return p.SumsBoosts || p.Caps.IsSet()
+	return p.SumsBoosts || p.Caps.IsSet() || p.Similarity.IsSet()
 }

@@ -37,9 +37,10 @@ const (
 	TypeTimestamp
 	TypeJSON
 	TypeWeights
+	TypeVector
 )
 
-var typeNames = []string{"counter", "set", "keyword", "keywords", "text", "number", "boolean", "timestamp", "json", "weights"}
+var typeNames = []string{"counter", "set", "keyword", "keywords", "text", "number", "boolean", "timestamp", "json", "weights", "vector"}
 
 // HasSetRecord reports whether a field of this type is stored as a set, on disk only, and so is in no index or hit.
 func (t Type) HasSetRecord() bool { return t == TypeSet || t == TypeWeights }
@@ -53,7 +54,8 @@ type Field struct {
 	Type Type          `json:"type"`
 	TTL  time.Duration `json:"ttl_ns,omitempty"` // Sets only; 0 means no expiry.
 	// HalfLife is positive for a weights field, and for a decayed counter, whose totals and initial values are each a decay.Amount.
-	HalfLife time.Duration `json:"half_life_ns,omitempty"`
+	HalfLife   time.Duration `json:"half_life_ns,omitempty"`
+	Dimensions int           `json:"dimensions,omitempty"` // Vectors only.
 }
 
 // Weight is the factor of one counter or number in a rank profile.

@@ -51,7 +51,7 @@ func (c *Catalog) Evolve(name string, definition api.Schema, ifVersion *uint64) 
 // checkFieldTypes refuses the fields that a node of the cluster may be unable to store.
 func (c *Catalog) checkFieldTypes(next *Collection) error {
 	for _, field := range next.Fields {
-		if field.Type == TypeWeights && !c.HasOpFormat4() {
+		if (field.Type == TypeWeights || field.Type == TypeVector) && !c.HasOpFormat4() {
 			return newSchemaError("fields.%s.type is %q, which needs version 0.4.0 on every node; finish the upgrade first", field.Name, field.Type)
 		}
 	}
@@ -113,6 +113,8 @@ func (c *Collection) addFields(definitions map[string]api.Field) error {
 			return api.Errorf(api.CodeSchemaConflict, "fields.%s.type cannot change from %q to %q", name, c.Fields[id].Type, field.Type)
 		case c.Fields[id].TTL != field.TTL:
 			return api.Errorf(api.CodeSchemaConflict, "fields.%s.ttl cannot change from %q to %q", name, formatDuration(c.Fields[id].TTL), formatDuration(field.TTL))
+		case c.Fields[id].Dimensions != field.Dimensions:
+			return api.Errorf(api.CodeSchemaConflict, "fields.%s.dimensions cannot change from %d to %d; add another field instead", name, c.Fields[id].Dimensions, field.Dimensions)
 		case c.Fields[id].HalfLife != field.HalfLife:
 			return api.Errorf(api.CodeSchemaConflict, "fields.%s.half_life cannot change from %q to %q; add another field instead",
 				name, formatDuration(c.Fields[id].HalfLife), formatDuration(field.HalfLife))
@@ -137,7 +139,10 @@ func parseField(name string, definition api.Field) (field Field, err error) {
 	if typeIndex < 0 {
 		return Field{}, newSchemaError("fields.%s.type is %.80q; expected one of %s", name, definition.Type, strings.Join(typeNames, ", "))
 	}
-	field = Field{Name: name, Type: Type(typeIndex)}
+	field = Field{Name: name, Type: Type(typeIndex), Dimensions: definition.Dimensions}
+	if err := field.checkDimensions(); err != nil {
+		return Field{}, err
+	}
 	if field.Type == TypeWeights && definition.HalfLife == "" {
 		return Field{}, newSchemaError(`fields.%s lacks half_life, which a weights field requires, such as "72h"`, name)
 	}
@@ -158,6 +163,20 @@ func parseField(name string, definition api.Field) (field Field, err error) {
 	}
 	field.TTL, err = parseDuration("fields."+name+".ttl", definition.TTL)
 	return field, err
+}
+
+func (f *Field) checkDimensions() error {
+	switch {
+	case f.Type != TypeVector && f.Dimensions != 0:
+		return newSchemaError("fields.%s.dimensions is %d, but only a vector has dimensions", f.Name, f.Dimensions)
+	case f.Type != TypeVector:
+		return nil
+	case f.Dimensions == 0:
+		return newSchemaError("fields.%s lacks dimensions, which a vector requires, such as 128", f.Name)
+	case f.Dimensions < 0 || f.Dimensions > api.MaxDimensions:
+		return newSchemaError("fields.%s.dimensions is %d; expected 1 to %d", f.Name, f.Dimensions, api.MaxDimensions)
+	}
+	return nil
 }
 
 func (c *Collection) addProfiles(definitions map[string]api.RankProfile, current *Collection) error {
@@ -238,7 +257,7 @@ func (c *Collection) Definition() api.Schema {
 		definition.RankProfiles = map[string]api.RankProfile{}
 	}
 	for _, field := range c.Fields {
-		definition.Fields[field.Name] = api.Field{Type: field.Type.String(), TTL: formatDuration(field.TTL), HalfLife: formatDuration(field.HalfLife)}
+		definition.Fields[field.Name] = api.Field{Type: field.Type.String(), TTL: formatDuration(field.TTL), HalfLife: formatDuration(field.HalfLife), Dimensions: field.Dimensions}
 	}
 	for _, profile := range c.Profiles {
 		exported := api.RankProfile{Weights: c.describeWeights(profile.Weights), HalfLife: formatDuration(profile.HalfLife)}

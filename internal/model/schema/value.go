@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/vector"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
@@ -16,6 +17,7 @@ import (
 //	keyword, text  UTF-8 bytes
 //	json           valid JSON text
 //	keywords       length-prefixed UTF-8 strings, in the order written
+//	vector         a vector.Vector
 //	counter        int64
 //	timestamp      int64, Unix microseconds
 //	boolean        int64, 0 or 1
@@ -100,7 +102,7 @@ func (v Value) IsWellFormed() bool {
 		return true
 	}
 	switch v.Type() {
-	case TypeKeyword, TypeKeywords, TypeText, TypeJSON:
+	case TypeKeyword, TypeKeywords, TypeText, TypeJSON, TypeVector:
 		return true
 	case TypeCounter:
 		return len(v) == fixedValueBytes || len(v) == SetBasisSize
@@ -109,6 +111,11 @@ func (v Value) IsWellFormed() bool {
 	default:
 		return false
 	}
+}
+
+// IsVector reports whether the value is a valid vector with that many dimensions.
+func (v Value) IsVector(dimensions int) bool {
+	return !v.IsAbsent() && v.Type() == TypeVector && vector.Vector(v.Bytes()).IsValid(dimensions)
 }
 
 // AppendJSON appends a value that is not absent as JSON.
@@ -124,6 +131,8 @@ func (v Value) AppendJSON(buffer []byte) []byte {
 		return append(time.UnixMicro(v.Int64()).UTC().AppendFormat(append(buffer, '"'), time.RFC3339Nano), '"')
 	case TypeJSON:
 		return append(buffer, v.Bytes()...)
+	case TypeVector:
+		return vector.Vector(v.Bytes()).AppendJSON(buffer)
 	case TypeKeywords:
 		buffer = append(buffer, '[')
 		start := len(buffer)

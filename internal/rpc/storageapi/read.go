@@ -122,16 +122,39 @@ func (r *QueryReply) AppendTo(buffer []byte) []byte {
 	buffer = appendLists(appendCoverage(append(buffer, byte(r.Refusal)), &r.Coverage), lists)
 	buffer = appendHits(codec.AppendVarint(codec.AppendVarint(buffer, r.QueueTime), r.ExecutionTime), &r.Hits)
 	hasDraw := !r.Drawn.Coverage.Serving.IsEmpty()
-	if r.RetentionChangedAt != 0 || r.YieldTime != 0 || hasDraw {
+	hasExtension := hasDraw || r.Hits.IsApproximate
+	if r.RetentionChangedAt != 0 || r.YieldTime != 0 || hasExtension {
 		buffer = codec.AppendVarint(buffer, r.RetentionChangedAt)
 	}
-	if r.YieldTime != 0 || hasDraw {
+	if r.YieldTime != 0 || hasExtension {
 		buffer = codec.AppendVarint(buffer, r.YieldTime)
 	}
 	if hasDraw {
-		buffer = appendHits(appendCoverage(buffer, &r.Drawn.Coverage), &r.Drawn.Hits)
+		buffer = appendHits(appendCoverage(append(buffer, extensionDrawn), &r.Drawn.Coverage), &r.Drawn.Hits)
+	}
+	if r.Hits.IsApproximate {
+		buffer = append(buffer, extensionApproximate)
 	}
 	return buffer
+}
+
+// A reply ends with the extensions that it needs, each after its tag. Only a plan of op format 4 gives rise to one.
+const (
+	extensionDrawn = 1 + iota
+	extensionApproximate
+)
+
+func (r *QueryReply) readExtensions(reader *codec.Reader) {
+	for reader.Len() > 0 {
+		switch tag := reader.Byte(); tag {
+		case extensionDrawn:
+			r.Drawn = DrawnHits{readCoverage(reader), readHits(reader)}
+		case extensionApproximate:
+			r.Hits.IsApproximate = true
+		default:
+			reader.Failf("reply extension %d is unknown", tag)
+		}
+	}
 }
 
 func appendHits(buffer []byte, hits *query.Hits) []byte {
@@ -160,9 +183,7 @@ func (r *QueryReply) Decode(data []byte) error {
 	if reader.Len() > 0 {
 		r.YieldTime = time.Duration(reader.Varint())
 	}
-	if reader.Len() > 0 {
-		r.Drawn = DrawnHits{readCoverage(reader), readHits(reader)}
-	}
+	r.readExtensions(reader)
 	return reader.Finish()
 }
 

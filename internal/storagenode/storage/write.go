@@ -87,10 +87,17 @@ func decodeOp(op *operation.Op, payload []byte, catalog *schema.Catalog) error {
 		if collection.Fields[change.Field].Type == schema.TypeWeights && !hasValidWeights(op, change.Field) {
 			return fmt.Errorf("a write of weights field %d of collection %q is malformed", change.Field, collection.Name)
 		}
+		if field := &collection.Fields[change.Field]; field.Type == schema.TypeVector && !isVectorOrNull(change.Bytes, field) {
+			return fmt.Errorf("a value of field %q of collection %q is no vector of %d dimensions", field.Name, collection.Name, field.Dimensions)
+		}
 	}
 	return nil
 }
 
 func hasValidWeights(op *operation.Op, field schema.FieldID) bool {
 	return !slices.ContainsFunc(op.ListWeightsWrites(field), func(write weights.Write) bool { return !write.IsValidInOp() })
+}
+
+func isVectorOrNull(value schema.Value, field *schema.Field) bool {
+	return value.IsAbsent() || value.IsVector(field.Dimensions)
 }

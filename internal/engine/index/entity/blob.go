@@ -105,10 +105,14 @@ func (l *Layout) MeasureIndexedBytes(reference Reference) (sizeBytes int) {
 		return reference.Size() // That saves the cache miss of reading the record.
 	}
 	for position, body := range Record(l.arena.resolve(reference)).values() {
-		if position < len(l.recordFields) && l.recordFields[position].Type != schema.TypeJSON {
+		if position < len(l.recordFields) && l.recordFields[position].hasIndexedBody() {
 			sample := body[len(body)/2:][:min(len(body)/2, sampledTextBytes)]
 			sizeBytes += len(body) + len(body)*wideCharacterBytes*text.CountWideCharacters(sample)/sampledTextBytes
 		}
 	}
 	return sizeBytes
+}
+
+func (f *Field) hasIndexedBody() bool {
+	return f.Type != schema.TypeJSON && f.Type != schema.TypeVector
 }

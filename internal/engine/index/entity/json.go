@@ -12,6 +12,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/decay"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/model/vector"
 )
 
 // Template is the JSON of a hit without its score and counters, which are the values that change in place, and without the
@@ -216,6 +217,8 @@ func (f *Field) appendBodyJSON(buffer, body []byte) []byte {
 	switch f.Type {
 	case schema.TypeJSON:
 		return append(buffer, body...)
+	case schema.TypeVector:
+		return vector.Vector(body).AppendJSON(buffer)
 	case schema.TypeKeywords:
 		buffer = append(buffer, '[')
 		for keyword := range f.Keywords(body) {

@@ -36,6 +36,7 @@ type Field struct {
 	Type schema.Type
 	// Position indexes Row.Words for a fixed-width field, and the record's values for the others.
 	Position     int
+	Dimensions   int // Vectors only.
 	jsonKey      []byte
 	hasher       *shard.Hasher
 	counterIndex // Counters only.
@@ -52,9 +53,9 @@ func (f *Field) IsFixedWidth() bool {
 	return 1<<f.Type&(1<<schema.TypeCounter|1<<schema.TypeNumber|1<<schema.TypeBoolean|1<<schema.TypeTimestamp) != 0
 }
 
-// HasTerms reports whether the field is a keyword, keywords or boolean, whose values are terms.
+// HasTerms reports whether the field is a keyword, keywords or boolean, whose values are terms, or a vector, which has the term of PresenceKey.
 func (f *Field) HasTerms() bool {
-	return 1<<f.Type&(1<<schema.TypeKeyword|1<<schema.TypeKeywords|1<<schema.TypeBoolean) != 0
+	return 1<<f.Type&(1<<schema.TypeKeyword|1<<schema.TypeKeywords|1<<schema.TypeBoolean|1<<schema.TypeVector) != 0
 }
 
 // Key returns the query key of a fixed-width field's value.
@@ -128,7 +129,7 @@ func (l Layout) extend(fields []schema.Field) *Layout {
 	}
 	l.Fields, l.RangeFields, l.recordFields = slices.Clone(l.Fields), slices.Clone(l.RangeFields), slices.Clone(l.recordFields)
 	for id := firstAdded; id < len(fields); id++ {
-		field := Field{ID: schema.FieldID(id), Type: fields[id].Type, hasher: l.hasher, jsonKey: newJSONKey(fields[id].Name)}
+		field := Field{ID: schema.FieldID(id), Type: fields[id].Type, Dimensions: fields[id].Dimensions, hasher: l.hasher, jsonKey: newJSONKey(fields[id].Name)}
 		if fields[id].IsDecayed() {
 			field.HalfLife = fields[id].HalfLife
 		}
@@ -142,7 +143,7 @@ func (l Layout) extend(fields []schema.Field) *Layout {
 		l.Fields = append(l.Fields, field)
 	}
 	// Short values go first, so that they share a cache line with the id.
-	for _, fieldType := range []schema.Type{schema.TypeKeyword, schema.TypeKeywords, schema.TypeTimestamp, schema.TypeText, schema.TypeJSON} {
+	for _, fieldType := range []schema.Type{schema.TypeKeyword, schema.TypeKeywords, schema.TypeTimestamp, schema.TypeVector, schema.TypeText, schema.TypeJSON} {
 		for id := firstAdded; id < len(fields); id++ {
 			if field := &l.Fields[id]; field.Type == fieldType {
 				if fieldType == schema.TypeTimestamp {

@@ -64,7 +64,7 @@ func (r Record) MeasureValues() int {
 	return sizeBytes
 }
 
-// Body returns the body of the value of a keyword, keywords, text or json field.
+// Body returns the body of the value of a keyword, keywords, vector, text or json field.
 func (r Record) Body(field *Field) (body []byte, present bool) {
 	for position, body := range r.values() {
 		if position >= field.Position {
@@ -88,13 +88,18 @@ func (f *Field) Keywords(body []byte) iter.Seq[[]byte] {
 	}
 }
 
-// AppendKeys appends the query keys of the elements of a keyword, keywords or fixed-width field.
+// PresenceKey is the query key of every vector. Its posting list lets a search skip the entities without one.
+const PresenceKey = 1
+
+// AppendKeys appends the query keys of the elements of a keyword, keywords, vector or fixed-width field.
 func (f *Field) AppendKeys(keys, words []uint64, record Record) []uint64 {
 	if f.IsFixedWidth() {
 		if key, present := f.Key(words); present {
 			keys = append(keys, key)
 		}
-	} else if body, present := record.Body(f); present {
+	} else if body, present := record.Body(f); present && f.Type == schema.TypeVector {
+		keys = append(keys, PresenceKey)
+	} else if present {
 		for keyword := range f.Keywords(body) {
 			keys = append(keys, f.hasher.ComputeKey(keyword))
 		}
@@ -214,6 +219,9 @@ func (l *Layout) ExtractTerms(terms *Terms, words []uint64, record Record) {
 				keys = append(keys, TermKey(field.ID, l.hasher.ComputeKey(keyword)))
 			}
 			terms.spans[field.ID].start, terms.spans[field.ID].end = int32(start), int32(len(keys))
+		case schema.TypeVector:
+			keys = append(keys, TermKey(field.ID, PresenceKey))
+			terms.spans[field.ID].start, terms.spans[field.ID].end = int32(len(keys)-1), int32(len(keys))
 		case schema.TypeText:
 			wordKeys = terms.appendWordKeys(l.hasher.Secret, wordKeys, body, (*TermFilter)(record.findBlob(body)))
 		}

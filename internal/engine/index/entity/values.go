@@ -62,6 +62,8 @@ func (f *Field) isWellFormed(value schema.Value) bool {
 		return false
 	case f.Type == schema.TypeKeywords:
 		return countKeywords(value.Bytes()) >= 0
+	case f.Type == schema.TypeVector:
+		return value.IsVector(f.Dimensions)
 	case f.Type == schema.TypeTimestamp:
 		return sizeBytes == wordBytes || sizeBytes == 2*wordBytes
 	case f.HalfLife > 0:

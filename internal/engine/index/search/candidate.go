@@ -31,5 +31,10 @@ func (s *searcher) appendCandidate(buffer []byte, found hit, template entity.Tem
 	if s.isComposed {
 		source = s.getSource(int(row.sourcePosition))
 	}
-	return append(query.AppendCandidate(buffer, found.score, row.Words, s.keys, source), s.hitFormat.TrimTemplate(template)...)
+	start := len(buffer)
+	buffer = append(query.AppendCandidate(buffer, found.score, row.Words, s.keys, source), s.hitFormat.TrimTemplate(template)...)
+	if s.similarity.hasTarget() {
+		query.Candidate(buffer[start:]).SetCosine(row.cosine)
+	}
+	return buffer
 }

@@ -63,6 +63,9 @@ func (s *searcher) prepareFilters() bool {
 			}
 		}
 	}
+	if s.plan.Similarity.RequiresVector() {
+		s.requireVector()
+	}
 	s.counters.reset(s.rowFilters)
 	return true
 }

@@ -60,7 +60,7 @@ func Draw(store *entity.Store, order *ranking.Ranking, plan *query.Plan, scope *
 	d := drawerPool.Get().(*drawer)
 	defer drawerPool.Put(d)
 	sourceless := *plan
-	sourceless.Sources, sourceless.SumsBoosts = nil, false
+	sourceless.Sources, sourceless.SumsBoosts, sourceless.Similarity = nil, false, query.Similarity{}
 	d.store, d.layout, d.ranking, d.plan, d.scope = store, store.Layout(), order, &sourceless, scope
 	if !d.hasPlanFields() {
 		return picks, 0, query.ErrSchemaUnknown

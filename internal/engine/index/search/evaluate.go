@@ -33,6 +33,7 @@ type scoredRow struct {
 	slot       entity.Slot
 	pending    checks
 	boost      float64   // An upper bound until evaluateRows, unless template is set.
+	cosine     float64   // Set by computeBonus, if the search has a target.
 	wordMemory [5]uint64 // Holds a short Words, so that the row is contiguous.
 	// For a composed plan. valueRank is 1 for the first hit of a group with its value, and 0 if that has no cap.
 	tag                       query.HitTag
@@ -70,9 +71,11 @@ func (s *searcher) evaluateRows() {
 		} else if row.template == nil {
 			row.boost = s.findBoost(row.Words, s.store.Record(row.Record))
 		}
-		score := row.baseScore + row.boost
-		if score >= top.threshold && !math.IsInf(score, -1) && (s.plan.PageAfter == nil || s.isAfterCursor(score, row.Record)) &&
-			(row.pending == 0 || s.passesChecks(row)) && s.accepted.add(row.slot) {
+		switch score := row.baseScore + row.boost; {
+		case score < top.threshold || math.IsInf(score, -1):
+		case s.hasBonus():
+			rows[index] = s.insertWithBonus(top, row)
+		case s.isInPage(score, row) && (row.pending == 0 || s.passesChecks(row)) && s.accepted.add(row.slot):
 			rows[index] = top.insert(score, row)
 		}
 	}
@@ -117,6 +120,11 @@ func (s *searcher) passesChecks(row *scoredRow) bool {
 		return s.analyzer.Matches(&s.text, s.buffer)
 	}
 	return s.analyzer.ContainsPhrases(&s.text, s.buffer)
+}
+
+// isInPage reports whether a row with score belongs to no earlier page.
+func (s *searcher) isInPage(score float64, row *scoredRow) bool {
+	return s.plan.PageAfter == nil || s.isAfterCursor(score, row.Record)
 }
 
 func (s *searcher) isAfterCursor(score float64, record entity.Reference) bool {

@@ -59,9 +59,9 @@ func (s *searcher) prepareGroups() bool {
 	for index := range s.groups {
 		group := &s.groups[index]
 		group.index, group.positions, group.mask, group.maxBoost = uint16(index), group.positions[:0], 0, math.Inf(-1)
-		group.top.reset(s.store, caps.GetGroupLimit(index, s.limit), s.top.threshold)
+		group.top.reset(s.store, caps.GetGroupLimit(index, s.limit), s.top.minScore, s.maxBonus)
 		if index < len(s.scope.GroupMinScores) {
-			group.top.raiseThreshold(s.scope.GroupMinScores[index])
+			group.top.raiseMinScore(s.scope.GroupMinScores[index])
 		}
 		if caps.ValueHits > 0 {
 			group.top.valueField, group.top.valueHits = &s.layout.Fields[caps.ValueField], caps.ValueHits
@@ -190,7 +190,7 @@ func (s *searcher) findPageEnd() {
 	}
 	endScore := math.Inf(-1)
 	if uncapped.isFull() {
-		endScore = uncapped.threshold
+		endScore = uncapped.minScore
 	}
 	if usableCount >= s.limit && s.mergeGroups() {
 		endScore = max(endScore, s.mergedHits[len(s.mergedHits)-1].score)
@@ -200,7 +200,7 @@ func (s *searcher) findPageEnd() {
 	}
 	s.hasPageEnd = true
 	for _, index := range s.groupOrder {
-		s.groups[index].top.raiseThreshold(endScore)
+		s.groups[index].top.raiseMinScore(endScore)
 	}
 }
 

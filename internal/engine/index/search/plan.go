@@ -268,7 +268,8 @@ func (s *searcher) queueSource(plan *segmentPlan, source *condition) bool {
 // skipEarlierPages raises firstRank past the hits of earlier pages if the order of ranks is the
 // order of hits, so that paging through a whole collection takes linear time.
 func (s *searcher) skipEarlierPages(plan *segmentPlan) {
-	if s.plan.PageAfter == nil || !s.ranking.HasConstantScores() || len(s.sources.conditions) > 0 || s.sources.catchAllBoost != 0 || s.plan.SumsBoosts {
+	hasBoosts := len(s.sources.conditions) > 0 || s.sources.catchAllBoost != 0 || s.plan.SumsBoosts
+	if isInRankOrder := s.ranking.HasConstantScores() && !hasBoosts && !s.hasBonus(); s.plan.PageAfter == nil || !isInRankOrder {
 		return
 	}
 	for end := plan.rankCount; plan.firstRank+maxBatchLength < end; {

@@ -41,6 +41,8 @@ type searcher struct {
 	entryIndexes              []uint16
 	usedRecordBytes           int // An estimate of the prefix of a record that the search reads.
 
+	maxBonus       float64
+	similarity     similarity
 	top            topHits
 	accepted       slotSet
 	candidateCount int
@@ -161,6 +163,9 @@ func (s *searcher) hasPlanFields() bool {
 	for _, id := range s.plan.Projection.ValueFields {
 		hasFields = hasFields && hasType(id, schema.TypeKeyword)
 	}
+	if similarity := &s.plan.Similarity; similarity.IsSet() {
+		hasFields = hasFields && hasType(similarity.Field, schema.TypeVector) && fields[similarity.Field].Dimensions == similarity.Dimensions
+	}
 	return hasFields && (len(s.plan.Fields) == 0 || int(slices.Max(s.plan.Fields)) < len(fields))
 }
 
@@ -180,11 +185,13 @@ func (s *searcher) prepareSearch(limit int) bool {
 		s.requiredTerms = append(s.requiredTerms, entity.TermKey(entity.TextField, term))
 	}
 	s.accepted.reset(s.limit)
-	threshold := math.Inf(-1)
+	minScore := math.Inf(-1)
 	if s.scope.HasMinScore {
-		threshold = s.scope.MinScore
+		minScore = s.scope.MinScore
 	}
-	s.top.reset(s.store, s.limit, threshold)
+	s.maxBonus = s.scope.ComputeMaxBonus(s.plan)
+	s.similarity.reset(s.plan, s.scope, s.layout)
+	s.top.reset(s.store, s.limit, minScore, s.maxBonus)
 	s.resetRows(s.layout, &s.scorer)
 	s.slots, s.candidateCount, s.rejectedCount = s.slots[:0], 0, 0
 	s.isComposed = s.plan.IsComposed()
@@ -196,6 +203,9 @@ func (s *searcher) prepareSearch(limit int) bool {
 
 // estimateUsedRecordBytes relies on records starting with the id and the keywords.
 func (s *searcher) estimateUsedRecordBytes() int {
+	if s.plan.Similarity.IsSet() {
+		return entity.TypicalRecordBytes + s.plan.Similarity.Dimensions
+	}
 	isLong := func(id schema.FieldID) bool {
 		return s.layout.Fields[id].Type == schema.TypeText || s.layout.Fields[id].Type == schema.TypeJSON
 	}

@@ -57,7 +57,7 @@ func (t *geometricTrigger) advance(total int) (hasFired bool) {
 	return true
 }
 
-// fullValueTable is a direct-mapped cache of the values that have reached their cap in a group, each with the score of its last hit.
+// fullValueTable is a direct-mapped cache of the values that have reached their cap in a group, each with the threshold of its last hit.
 type fullValueTable [1 << fullValueBits]struct {
 	key   uint64
 	score float64
@@ -68,7 +68,7 @@ func (t *fullValueTable) addValues(top *topHits) {
 		// The best hits come last, because their values are the most frequent.
 		if kept := top.hits[len(top.hits)-1-index]; int(kept.row.valueRank) == top.valueHits {
 			entry := &t[kept.row.tag.ValueKey>>(64-fullValueBits)]
-			entry.key, entry.score = kept.row.tag.ValueKey, kept.score
+			entry.key, entry.score = kept.row.tag.ValueKey, top.toThreshold(kept.score)
 		}
 	}
 }
@@ -110,7 +110,7 @@ func (k *skipper) removeFullValues(candidates []candidate, target *ranking.Segme
 		timer.chargeTime(lookupNanoseconds + len(candidates)*postingNanoseconds)
 		if term := target.FindTerm(entity.TermKey(top.valueField.ID, kept.row.tag.ValueKey)); term != nil {
 			list := target.List(term)
-			remaining := removeListedBelow(candidates, &list, kept.score, target.Len())
+			remaining := removeListedBelow(candidates, &list, top.toThreshold(kept.score), target.Len())
 			k.skippedCount, candidates = k.skippedCount+len(candidates)-len(remaining), remaining
 		}
 	}
@@ -135,7 +135,7 @@ func removeListedBelow(candidates []candidate, list *segment.List, score float64
 // appendFullValueTerms appends the dictionary keys of the values whose cap rejects every score up to bound.
 func (t *topHits) appendFullValueTerms(terms []uint64, bound float64) []uint64 {
 	for _, kept := range t.hits {
-		if t.valueHits > 0 && int(kept.row.valueRank) == t.valueHits && kept.score > bound {
+		if t.valueHits > 0 && int(kept.row.valueRank) == t.valueHits && t.toThreshold(kept.score) > bound {
 			terms = append(terms, entity.TermKey(t.valueField.ID, kept.row.tag.ValueKey))
 		}
 	}

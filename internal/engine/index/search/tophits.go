@@ -14,9 +14,9 @@ import (
 type topHits struct {
 	store *entity.Store
 	limit int
-	// threshold is the lowest score that can still enter.
-	threshold float64
-	hits      []hit
+	// minScore is the lowest score that can still enter, and threshold the lowest base score plus boost that can, with a bonus up to maxBonus.
+	minScore, threshold, maxBonus float64
+	hits                          []hit
 	// If sortsInBulk is set, only the first limit hits are in order, and only while there are that many.
 	sortsInBulk bool
 	// At most valueHits hits share a value of valueField, unless that is nil.
@@ -29,9 +29,17 @@ type hit struct {
 	row   *scoredRow
 }
 
-func (t *topHits) reset(store *entity.Store, limit int, threshold float64) {
-	*t = topHits{store: store, limit: limit, threshold: threshold, hits: t.hits[:0]}
+func (t *topHits) reset(store *entity.Store, limit int, minScore, maxBonus float64) {
+	*t = topHits{store: store, limit: limit, maxBonus: maxBonus, hits: t.hits[:0]}
+	t.setMinScore(minScore)
 }
+
+func (t *topHits) setMinScore(minScore float64) {
+	t.minScore, t.threshold = minScore, t.toThreshold(minScore)
+}
+
+// toThreshold returns the bound below which an entity cannot reach score.
+func (t *topHits) toThreshold(score float64) float64 { return query.SubtractBonus(score, t.maxBonus) }
 
 func (t *topHits) isFull() bool { return len(t.hits) >= t.limit }
 
@@ -71,7 +79,7 @@ func (t *topHits) insert(score float64, row *scoredRow) (unused *scoredRow) {
 	}
 	hits[position] = hit{score, row}
 	if len(hits) >= t.limit {
-		t.threshold = hits[t.limit-1].score
+		t.setMinScore(hits[t.limit-1].score)
 	}
 	if len(hits) > t.limit {
 		unused, t.hits = hits[t.limit].row, t.hits[:t.limit]
@@ -107,12 +115,12 @@ func (t *topHits) limitValue(added hit) bool {
 	return true
 }
 
-// raiseThreshold removes the hits below threshold, and admits no others.
-func (t *topHits) raiseThreshold(threshold float64) {
-	for len(t.hits) > 0 && t.hits[len(t.hits)-1].score < threshold {
+// raiseMinScore removes the hits below minScore, and admits no others.
+func (t *topHits) raiseMinScore(minScore float64) {
+	for len(t.hits) > 0 && t.hits[len(t.hits)-1].score < minScore {
 		t.hits = t.hits[:len(t.hits)-1]
 	}
-	t.threshold = max(t.threshold, threshold)
+	t.setMinScore(max(t.minScore, minScore))
 }
 
 // markOmissions tags the hits after which the limit or valueHits may have left out matches.

@@ -247,7 +247,7 @@ func (s *searcher) losesAllTies(plan *segmentPlan, rank uint32, boost float64) b
 	if boost == plan.lostBoost && rank >= plan.lostRank {
 		return true
 	}
-	if !s.top.isFull() || !plan.segment.OrdersTiesByID(rank, boost) {
+	if !s.top.isFull() || s.hasBonus() || !plan.segment.OrdersTiesByID(rank, boost) {
 		return false
 	}
 	row := s.readCurrentRow(plan.segment, rank, rank+1)

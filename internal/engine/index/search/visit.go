@@ -38,7 +38,7 @@ func (t *topHits) appendUnsorted(score float64, row *scoredRow) {
 	t.hits = append(t.hits, hit{score, row})
 	if len(t.hits) == t.limit || len(t.hits) > t.limit+t.limit/4 {
 		t.sortAndTruncate()
-		t.threshold = t.hits[t.limit-1].score
+		t.setMinScore(t.hits[t.limit-1].score)
 	}
 }
 

@@ -41,3 +41,6 @@ func log2AVX2(values *float64, count int)
 //
 //go:noescape
 func markMembersAVX2(isMember *bool, keys *uint64, count int, list *byte, starts *uint32, shift uint, lastStart uint32)
+
+//go:noescape
+func computeDotAVX2(left, right *byte, count int) int32

@@ -28,3 +28,5 @@ func keepAtLeastAVX512(*uint64, *uint8, int, uint8) { panic(unsupportedMessage) 
 func log2AVX2(*float64, int) { panic(unsupportedMessage) }
 
 func markMembersAVX2(*bool, *uint64, int, *byte, *uint32, uint, uint32) { panic(unsupportedMessage) }
+
+func computeDotAVX2(_, _ *byte, _ int) int32 { panic(unsupportedMessage) }
