@@ -8,7 +8,6 @@ import (
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/assertion"
-	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
@@ -20,11 +19,7 @@ func TestKnownIssueSecondOriginRefusesAResendAgain(t *testing.T) {
 		Identity: operation.Identity{High: uint64(sentAt.UnixMilli()) << 16, Low: c.random.Uint64()},
 	}
 	isRefused := func(node *Node) bool {
-		var admission admission
-		var reply storageapi.WriteReply
-		admission.admitOps(node, &storageapi.WriteRequest{SentAfter: hlc.FromTime(sentAt), Ops: [][]byte{op.AppendTo(nil)}}, false)
-		admission.completeReply(node, &reply)
-		return slices.Equal(reply.Failures, []storageapi.WriteFailure{{Code: api.CodeResendRequired}})
+		return slices.Equal(listLateRefusals(t, node, sentAt, [][]byte{op.AppendTo(nil)}), []storageapi.WriteFailure{{Code: api.CodeResendRequired}})
 	}
 	c.write(0, [][]byte{c.newIncrement(1)})
 	c.waitUntilConverged()

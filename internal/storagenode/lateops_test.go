@@ -10,6 +10,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/storagenode/admission"
 )
 
 func TestOpThatFollowsARefusedLateOpIsRefusedOnce(t *testing.T) {
@@ -27,11 +28,7 @@ func TestOpThatFollowsARefusedLateOpIsRefusedOnce(t *testing.T) {
 		lateOps = append(lateOps, op.AppendTo(nil))
 	}
 	listRefusals := func() []storageapi.WriteFailure {
-		var admission admission
-		var reply storageapi.WriteReply
-		admission.admitOps(node, &storageapi.WriteRequest{SentAfter: hlc.FromTime(sentAt), Ops: slices.Clone(lateOps)}, false)
-		admission.completeReply(node, &reply)
-		return reply.Failures
+		return listLateRefusals(t, node, sentAt, slices.Clone(lateOps))
 	}
 
 	c.write(0, [][]byte{c.newIncrement(1)}) // Conflicts only with the counter set.
@@ -43,4 +40,17 @@ func TestOpThatFollowsARefusedLateOpIsRefusedOnce(t *testing.T) {
 	if actual := listRefusals(); len(actual) > 0 {
 		t.Errorf("second attempt: failures = %+v, expected none", actual)
 	}
+}
+
+// listLateRefusals admits ops that a client has sent after sentAt, and does not submit them.
+func listLateRefusals(t *testing.T, node *Node, sentAt time.Time, payloads [][]byte) []storageapi.WriteFailure {
+	var write admission.Write
+	write.Begin(&node.origin, &writeLimits{node: node}, &storageapi.WriteRequest{SentAfter: hlc.FromTime(sentAt), Ops: payloads}, 0)
+	for _, expected := range []admission.Step{admission.StepAwaitWrites, admission.StepSubmit} {
+		if step, err := write.Advance(); step != expected || err != nil {
+			t.Fatalf("step = %d and error = %v, expected step %d", step, err, expected)
+		}
+	}
+	write.Finish()
+	return write.Reply.Failures
 }

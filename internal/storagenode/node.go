@@ -35,6 +35,7 @@ import (
 	"github.com/feeddb/feeddb/internal/rpc/eventloop"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
+	"github.com/feeddb/feeddb/internal/storagenode/admission"
 	"github.com/feeddb/feeddb/internal/storagenode/storage"
 )
 
@@ -103,7 +104,8 @@ type Node struct {
 	activitySignal   chan struct{} // Ends the wait of an idle node for its next tick.
 	readSlots        chan struct{} // Bounds the fetches being served.
 	restoreTurn      chan struct{} // Holds an element while a shard of a backup is being installed.
-	waitingWrites    chan struct{} // Bounds the writes that wait for a catalog.
+	waitingWrites    chan struct{} // Bounds the writes that are late or wait for a catalog.
+	origin           admission.Origin
 	failed           chan error
 
 	ctx        context.Context
@@ -203,6 +205,10 @@ func (n *Node) openStorage(state *meta.State) (err error) {
 			return n.store, err
 		},
 	})
+	n.origin = admission.Origin{
+		Store: n.store, ShardCount: len(state.Map.Shards), GetFreshness: n.freshness.Load, Now: time.Now,
+		GetCatalog: func() *schema.Catalog { return options.Meta.Current().Catalog },
+	}
 	return err
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
-	"github.com/feeddb/feeddb/internal/storagenode/storage"
+	"github.com/feeddb/feeddb/internal/storagenode/admission"
 )
 
 const (
@@ -25,11 +25,11 @@ type pendingWrite struct {
 	frame   *pendingFrame
 	call    *transport.Request
 	request *storageapi.WriteRequest
-	write   replication.Write
+	write   admission.Write
+	limits  writeLimits
 	err     error // Why the request could not be prepared.
 
-	barriersDone chan struct{} // Nil except in waitForAcknowledgedWrites.
-	admission    admission
+	isWaiting bool // It has an element in Node.waitingWrites.
 
 	// The reply to an immediate write waits for the copies of collections, until they have what was applied by appliedAt.
 	collections schema.CollectionSet
@@ -40,7 +40,8 @@ type pendingWrite struct {
 // startWrite leads to one call of advanceFrame, after which pending.write.Reply is final.
 func (n *Node) startWrite(pending *pendingWrite, request *storageapi.WriteRequest) {
 	pending.call, pending.request, pending.collections, pending.application = pending.frame.call, request, schema.CollectionSet{}, nil
-	pending.write.Caller, pending.write.NeedsPreparation, pending.err = pending, false, nil
+	pending.write.Caller, pending.limits.node, pending.err = pending, n, nil
+	pending.write.Begin(&n.origin, &pending.limits, request, n.uptime.ElapsedAt(pending.call.Received))
 	var catalogVersion uint64
 	for _, payload := range pending.request.Ops {
 		catalogVersion = max(catalogVersion, operation.CatalogVersion(payload))
@@ -48,10 +49,11 @@ func (n *Node) startWrite(pending *pendingWrite, request *storageapi.WriteReques
 	switch {
 	case n.options.Meta.IsUnconfirmedCopy():
 		n.refuseWrite(pending, api.CodeNotReady)
-	case n.hasCatalog(catalogVersion) && pending.request.SentAfter == 0: // Admitting a late op reads the disk.
-		n.admitWrite(pending)
+	case n.hasCatalog(catalogVersion) && !pending.write.IsLate():
+		n.advanceWrite(pending)
 	case concurrency.TrySend(n.waitingWrites):
-		go n.submitAfterCatalog(pending, catalogVersion)
+		pending.isWaiting = true
+		go n.advanceAfterCatalog(pending, catalogVersion)
 	default:
 		n.refuseWrite(pending, api.CodeOverloaded)
 	}
@@ -61,8 +63,7 @@ func (n *Node) hasCatalog(version uint64) bool {
 	return n.options.Meta.Current().Catalog.Version >= version
 }
 
-func (n *Node) submitAfterCatalog(pending *pendingWrite, catalogVersion uint64) {
-	defer func() { <-n.waitingWrites }()
+func (n *Node) advanceAfterCatalog(pending *pendingWrite, catalogVersion uint64) {
 	for !n.hasCatalog(catalogVersion) {
 		n.options.Meta.Refresh(pending.call.From)
 		if time.Since(pending.call.Received) > pending.request.TimeLeft/2 || !waitFor(n, time.After(catalogPollInterval)) {
@@ -70,30 +71,52 @@ func (n *Node) submitAfterCatalog(pending *pendingWrite, catalogVersion uint64) 
 			return
 		}
 	}
-	n.admitWrite(pending)
+	n.advanceWrite(pending)
 }
 
-func (n *Node) submitWrite(pending *pendingWrite) {
-	pending.write.SentAt, pending.write.Freshness = n.uptime.ElapsedAt(pending.call.Received), n.freshness.Load()
-	err := n.storage.PrepareWrite(&pending.write, pending.request, n.options.Meta.Current().Catalog)
-	reply := &pending.write.Reply
-	reply.Hidden = reply.Hidden[:0]
-	if err == nil {
-		reply.Hidden = n.appendHiddenOps(reply.Hidden, pending.write.Ops)
+func (n *Node) endWait(pending *pendingWrite) {
+	if pending.isWaiting {
+		pending.isWaiting = false
+		<-n.waitingWrites
 	}
-	if err == nil && !pending.frame.IsEventual {
-		pending.collections = collectCollections(pending.write.Ops)
+}
+
+// advanceWrite performs the next step of a write's admission.
+func (n *Node) advanceWrite(pending *pendingWrite) {
+	step, err := pending.write.Advance()
+	if err != nil {
+		n.failAdmission(pending, err)
+		return
 	}
-	if errors.Is(err, storage.ErrCollectionDeleted) {
+	var isQueued bool
+	if step == admission.StepAwaitWrites {
+		isQueued = n.queueInput(func(now time.Duration) {
+			n.machine.AwaitAcknowledgedWrites(now, &pending.write.Write, pending.write.GetWaitDeadline())
+		})
+	} else {
+		n.endWait(pending)
+		if !pending.frame.IsEventual {
+			pending.collections = collectCollections(pending.write.Ops)
+		}
+		isQueued = n.queueInput(func(now time.Duration) { n.appendWrite(now, pending) })
+	}
+	if !isQueued {
+		n.refuseWrite(pending, api.CodeNotReady)
+	}
+}
+
+func (n *Node) failAdmission(pending *pendingWrite, err error) {
+	switch {
+	case errors.Is(err, admission.ErrCollectionDeleted):
 		// With any other retryable code, the router would try a replica that may not know of the deletion yet.
 		n.options.Meta.Refresh(pending.call.From)
 		n.refuseWrite(pending, api.CodeResendRequired)
-	} else if err != nil && n.store.Err() == nil {
+	case n.store.Err() != nil:
+		n.refuseWrite(pending, api.CodeNotReady)
+	default:
 		n.options.Logger.Warn("could not prepare a write", "router", pending.call.From, "error", err)
 		pending.err = err
 		n.failWrite(pending, storageapi.WriteFailure{Unknown: true, Code: api.CodeOutcomeUnknown})
-	} else if err != nil || !n.queueInput(func(now time.Duration) { n.appendWrite(now, pending) }) {
-		n.refuseWrite(pending, api.CodeNotReady)
 	}
 }
 
@@ -117,7 +140,7 @@ func (n *Node) appendWrite(now time.Duration, pending *pendingWrite) {
 		pending.application = n.pipelines[replication.PipelineLive].getNextApplication()
 		pending.application.collections = pending.application.collections.Union(pending.collections)
 	}
-	n.machine.Submit(now, &pending.write)
+	n.machine.Submit(now, &pending.write.Write)
 }
 
 func (n *Node) refuseWrite(pending *pendingWrite, code api.Code) {
@@ -126,27 +149,20 @@ func (n *Node) refuseWrite(pending *pendingWrite, code api.Code) {
 
 // failWrite reports failure for every op of a write that the Machine does not have.
 func (n *Node) failWrite(pending *pendingWrite, failure storageapi.WriteFailure) {
-	pending.write.NeedsPreparation, pending.application = false, nil
-	reply := &pending.write.Reply
-	*reply = storageapi.WriteReply{Failures: reply.Failures[:0]}
-	for failure.Index = range pending.request.Ops {
-		reply.Failures = append(reply.Failures, failure)
-	}
+	n.endWait(pending)
+	pending.application = nil
+	pending.write.Fail(failure)
 	n.finishWrite(pending)
 }
 
 func (n *Node) finishWrite(pending *pendingWrite) {
-	if pending.barriersDone != nil {
-		close(pending.barriersDone)
-		return
-	}
 	if pending.write.NeedsPreparation { // That reads the disk.
-		n.goroutines.Go(func() { n.submitWrite(pending) })
+		n.goroutines.Go(func() { n.advanceWrite(pending) })
 		return
 	}
 	n.metrics.writeSeconds.Observe(time.Since(pending.call.Received).Seconds())
-	refusedCount := pending.admission.completeReply(n, &pending.write.Reply)
-	n.metrics.countOps(len(pending.request.Ops)+refusedCount, pending.write.Reply.Failures)
+	opCount := pending.write.Finish()
+	n.metrics.countOps(opCount, pending.write.Reply.Failures)
 	if slices.ContainsFunc(pending.write.Reply.Failures, func(failure storageapi.WriteFailure) bool { return failure.Code == api.CodeNotReady }) {
 		// The router may have another shard map, with no voter in reach. A refresh updates whichever is older.
 		n.options.Meta.Refresh(pending.call.From)

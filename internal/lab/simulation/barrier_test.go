@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
-	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
@@ -16,13 +18,7 @@ func (p *process) submitCounterReset(t *testing.T, reset *op) {
 	assertion.RequireNoError(t, decoded.Decode(reset.encode(p.disk.metadata.catalogVersion)))
 	decoded.Changes = []operation.Change{{Kind: operation.KindSetCounter, Field: counterField}}
 	request := storageapi.WriteRequest{TimeLeft: writeTimeout, After: reset.after, Ops: [][]byte{decoded.AppendTo(nil)}}
-	write := &replication.Write{SentAt: p.getUptime(), Freshness: p.freshness}
-	submitWrite := func() {
-		assertion.RequireNoError(t, p.storage.PrepareWrite(write, &request, catalog))
-		p.machine.Submit(p.getUptime(), write)
-	}
-	write.Caller = attempt{ops: []*op{reset}, active: p.freshness.Active, resubmit: submitWrite}
-	p.run(submitWrite)
+	p.run(func() { p.submitRequest(&request, &attempt{ops: []*op{reset}}, p.world.now, 0) })
 }
 
 func TestCounterSetCancelsIncrementThatPrecedesItsToken(t *testing.T) {
@@ -75,15 +71,20 @@ func TestLateOpAwaitsAWriteOfAnotherRegion(t *testing.T) {
 		const latency = 75 * time.Millisecond
 		w.network.latencies = [regionCount][regionCount]time.Duration{{0, 0, latency}, {0, 0, latency}, {latency, latency, 0}}
 		w.runUntil(settlingTime)
-		remote, newer, isApplied := w.findNode("c0").process, w.createOp(w.history.entities[0], 0), false
+		remote, sentAfter := w.findNode("c0").process, hlc.FromTime(wallClockStart.Add(w.now))
+		late, newer := w.createOp(w.history.entities[0], 0), w.createOp(w.history.entities[0], 0)
+		w.runUntil(w.now + time.Second)
 		w.submitAndRequireAcknowledgement(origin, 0, newer)
-		write := &replication.Write{Ops: []replication.Op{{HasWindow: true}}}
-		write.Caller = attempt{resubmit: func() { isApplied = write.HasPassedBarriers() && newer.isIn(remote.store.Applied(0)) }}
-		remote.run(func() {
-			remote.machine.AwaitAcknowledgedWrites(remote.getUptime(), write, remote.getUptime()+4*latency)
-		})
-		if w.runUntil(w.now + time.Second); !isApplied {
-			w.failf("write order", "the wait of %s has ended without op %d", remote.ID, newer.index)
+		for _, expected := range [][]storageapi.WriteFailure{{{Code: api.CodeResendRequired}}, nil} { // The second attempt is the resend.
+			request := storageapi.WriteRequest{TimeLeft: writeTimeout, SentAfter: sentAfter, Ops: [][]byte{late.encode(0)}}
+			var reply *storageapi.WriteReply
+			sent := &attempt{replyToRouter: func(finished storageapi.WriteReply) { reply = &finished }}
+			late.admittedCount++
+			remote.run(func() { remote.submitRequest(&request, sent, w.now, 0) })
+			w.runUntil(w.now + time.Second)
+			if reply == nil || !slices.Equal(reply.Failures, expected) || !sent.write.HasPassedBarriers() {
+				w.failf("write order", "%s replies %+v to a late op that precedes op %d, expected the failures %+v", remote.ID, reply, newer.index, expected)
+			}
 		}
 	})
 }

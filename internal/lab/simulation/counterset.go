@@ -54,7 +54,7 @@ func (w *world) decodeInitialValue(payload []byte) int64 {
 	return decoded.Changes[0].Integer
 }
 
-// checkResolvedSet follows PrepareWrite, which has turned set into payload.
+// checkResolvedSet follows the admission, which has turned set into payload.
 func (p *process) checkResolvedSet(set *op, payload []byte) {
 	expected := set.amount - set.entity.sumIncrements(p.store.Applied(set.entity.shard))
 	if actual := p.world.decodeInitialValue(payload); actual != expected {

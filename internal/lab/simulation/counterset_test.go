@@ -7,7 +7,6 @@ import (
 
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
-	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
@@ -23,13 +22,11 @@ func (w *world) encodeViewsOp(kind operation.Kind, amount int64, age time.Durati
 }
 
 func (w *world) submitPayloads(origin *node, payloads ...[]byte) *storageapi.WriteReply {
-	p := origin.process
-	write := &replication.Write{SentAt: p.getUptime(), Freshness: p.freshness, Caller: attempt{}}
-	if err := p.storage.PrepareWrite(write, &storageapi.WriteRequest{TimeLeft: writeTimeout, Ops: payloads}, catalog); err != nil {
-		w.failf("protocol", "%s: %v", p.ID, err)
-	}
-	p.run(func() { p.machine.Submit(p.getUptime(), write) })
-	return &write.Reply
+	p, sent := origin.process, &attempt{}
+	p.run(func() {
+		p.submitRequest(&storageapi.WriteRequest{TimeLeft: writeTimeout, Ops: payloads}, sent, w.now, 0)
+	})
+	return &sent.write.Reply
 }
 
 func (w *world) requireViews(expected int64) {

@@ -76,6 +76,8 @@ var routingBugs = []plantedBug{
 
 // routingRuleBugs each remove one rule of the failover.
 var routingRuleBugs = []plantedBug{
+	{mutation.NewBug("admit the ops that follow a refused one", "storagenode/admission/admission.go", "order.recordOp(payload, ownCode)", "ownCode; _ = order"), "write order"},
+	{mutation.NewBug("keep the indexes of the selected ops", "storagenode/admission/admission.go", "= w.requestIndexes[reply.Failures[position].Index]", "+= 0"), "durability|refusal"},
 	{mutation.NewBug("report a refusal after an unknown outcome", "router/routing/write.go", "Unknown: w.mayBeLogged[opIndex]", "Unknown: false"), "refusal"},
 	{mutation.NewBug("fail over every op", "router/routing/write.go", "pinned := w.findPinnedEntities(opIndexes, outcomes, isBounded)", "pinned := map[uint64]bool{}"), "write order"},
 	{mutation.NewBug("ignore the first origin's timestamp", "router/routing/write.go", "IsInRound: call.IsInRound, After: w.After()", "IsInRound: call.IsInRound, After: w.token"), "write order"},

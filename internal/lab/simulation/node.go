@@ -12,6 +12,7 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/wal"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/feeddb/feeddb/internal/storagenode/admission"
 	"github.com/feeddb/feeddb/internal/storagenode/storage"
 )
 
@@ -53,6 +54,7 @@ type process struct {
 	machine        *replication.Machine
 	storage        *storage.Storage
 	store          *store
+	origin         admission.Origin
 	freshness      *replication.Freshness
 	isPipelineBusy [3]bool
 	committed      [3][]*replication.Batch
@@ -85,6 +87,7 @@ func (n *node) start() {
 		p.fail(err)
 		return
 	}
+	p.origin = p.newOrigin()
 	p.checkInvariants()
 	p.scheduleStep(w.drawDuration(replication.TickInterval), p.tick)
 	p.scheduleStep(w.drawDuration(maxCheckpointInterval), p.checkpoint)

@@ -10,7 +10,6 @@ import (
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
-	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
@@ -87,11 +86,7 @@ func (w *world) sendExpiringOp(target *entity) {
 	}
 	p := origin.process
 	p.run(func() {
-		write := &replication.Write{SentAt: p.getUptime(), Freshness: p.freshness, Caller: attempt{}}
-		if err := p.storage.PrepareWrite(write, &storageapi.WriteRequest{TimeLeft: writeTimeout, Ops: [][]byte{sent.AppendTo(nil)}}, catalog); err != nil {
-			w.failf("protocol", "%s: %v", p.ID, err)
-		}
-		p.machine.Submit(p.getUptime(), write)
+		p.submitRequest(&storageapi.WriteRequest{TimeLeft: writeTimeout, Ops: [][]byte{sent.AppendTo(nil)}}, &attempt{}, w.now, 0)
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/router/routing"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
@@ -235,20 +234,6 @@ func (r *router) sendFrame(frame *routing.WriteFrame) {
 	}
 }
 
-// refuseLastOps removes some ops from the end of a request while the node is short of memory, as its admission does.
-// Their failover must then be ordered after the first ones, by an origin that may not have heard of those.
-func (p *process) refuseLastOps(request *storageapi.WriteRequest) (refusals []storageapi.WriteFailure) {
-	if p.world.now >= p.shortageUntil {
-		return nil
-	}
-	admittedCount := p.world.random.IntN(len(request.Ops))
-	for index := admittedCount; index < len(request.Ops); index++ {
-		refusals = append(refusals, storageapi.WriteFailure{Index: index, Code: api.CodeOverloaded})
-	}
-	request.Ops = request.Ops[:admittedCount]
-	return refusals
-}
-
 // submitFrame passes reply the encoded reply to a frame, once all of its requests have finished.
 func (p *process) submitFrame(body []byte, sentAt time.Duration, reply func([]byte)) {
 	var frame storageapi.WriteFrame
@@ -261,18 +246,12 @@ func (p *process) submitFrame(body []byte, sentAt time.Duration, reply func([]by
 	}
 	replies := storageapi.WriteFrameReply{Replies: make([]storageapi.WriteReply, unfinishedCount)}
 	for index := range frame.Requests {
-		refusals := p.refuseLastOps(&frame.Requests[index])
-		received := attempt{replyToRouter: func(finished storageapi.WriteReply) {
-			finished.Failures = append(finished.Failures, refusals...)
+		received := &attempt{limits: p.drawLimits(len(frame.Requests[index].Ops)), replyToRouter: func(finished storageapi.WriteReply) {
 			replies.Replies[index] = finished
 			if unfinishedCount--; unfinishedCount == 0 {
 				reply(replies.AppendTo(nil))
 			}
 		}}
-		if len(frame.Requests[index].Ops) == 0 {
-			received.replyToRouter(storageapi.WriteReply{})
-			continue
-		}
 		for _, payload := range frame.Requests[index].Ops {
 			op, _ := p.world.history.findOp(payload)
 			received.ops = append(received.ops, op)

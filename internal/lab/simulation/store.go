@@ -9,6 +9,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/identity"
+	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
@@ -24,6 +25,8 @@ type store struct {
 	shards    []storedShard
 	// afterLookup, if not nil, runs at the end of FindIdentities.
 	afterLookup func()
+	// refusedLateOps holds the ops that have been refused with api.CodeResendRequired.
+	refusedLateOps []operation.Identity
 }
 
 type storedShard struct {

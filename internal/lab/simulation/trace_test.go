@@ -138,7 +138,7 @@ func (s *traceScript) sendIncrement(origin *node, name string, amount int64) {
 		isFinished = true
 	}
 	p.run(func() {
-		p.submitRequest(&request, attempt{ops: []*op{s.ops[name]}, replyToRouter: printReply}, w.now, 0)
+		p.submitRequest(&request, &attempt{ops: []*op{s.ops[name]}, replyToRouter: printReply}, w.now, 0)
 	})
 	for s.printer.printChanges(); !isFinished; {
 		w.runUntil(w.events[0].at)

@@ -13,6 +13,7 @@ import (
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/router/routing"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/storagenode/admission"
 )
 
 const (
@@ -170,9 +171,10 @@ func (w *world) sendOps(ops ...*op) {
 
 // attempt is one write in progress.
 type attempt struct {
-	ops      []*op
-	active   shard.Set // The origin's active shards when it received the write.
-	resubmit func()    // Required if the write sets a counter and has a token.
+	ops    []*op
+	active shard.Set // The origin's active shards when it received the write.
+	write  admission.Write
+	limits shortageLimits
 	// replyToRouter is set if the write came from a router, which then handles its failures.
 	replyToRouter func(storageapi.WriteReply)
 }
@@ -190,43 +192,57 @@ func (p *process) submitAttempt(ops []*op, after hlc.Timestamp, sentAt time.Dura
 	for _, op := range ops {
 		request.Ops = append(request.Ops, op.encode(p.disk.metadata.catalogVersion))
 	}
-	p.submitRequest(&request, attempt{ops: ops}, sentAt, time.Duration(len(ops)%2)*2*time.Millisecond)
+	p.submitRequest(&request, &attempt{ops: ops}, sentAt, time.Duration(len(ops)%2)*2*time.Millisecond)
 }
 
-func (p *process) submitRequest(request *storageapi.WriteRequest, received attempt, sentAt, pushDelay time.Duration) {
+func (p *process) submitRequest(request *storageapi.WriteRequest, received *attempt, sentAt, pushDelay time.Duration) {
 	for _, op := range received.ops {
 		op.admittedCount++
 	}
 	received.active = p.freshness.Active
-	write := &replication.Write{SentAt: sentAt - p.startedAt, PushDelay: pushDelay}
-	submitWrite := func() {
-		write.Freshness = p.freshness
-		if err := p.storage.PrepareWrite(write, request, catalog); err != nil {
-			p.world.failf("protocol", "%s: %v", p.ID, err)
-		}
-		if first := received.ops[0]; first.kind == opCounterSet && !write.Ops[0].IsDuplicate {
-			p.checkResolvedSet(first, write.Ops[0].Payload)
-		}
-		p.machine.Submit(p.getUptime(), write)
+	received.write.Begin(&p.origin, &received.limits, request, sentAt-p.startedAt)
+	received.write.Caller, received.write.PushDelay = received, pushDelay
+	p.advanceWrite(received)
+}
+
+func (p *process) advanceWrite(received *attempt) {
+	write := &received.write
+	step, err := write.Advance()
+	if err != nil {
+		p.world.failf("protocol", "%s: %v", p.ID, err)
 	}
-	if received.ops[0].kind == opCounterSet { // It is alone in its write.
-		received.resubmit = submitWrite
+	if step == admission.StepAwaitWrites {
+		p.machine.AwaitAcknowledgedWrites(p.getUptime(), &write.Write, write.GetWaitDeadline())
+		return
 	}
-	write.Caller = received
-	submitWrite()
+	if received.isCounterSet() && !write.Ops[0].IsDuplicate {
+		p.checkResolvedSet(received.ops[0], write.Ops[0].Payload)
+	}
+	p.machine.Submit(p.getUptime(), &write.Write)
+}
+
+// isCounterSet reports whether the attempt is that of an opCounterSet, which is alone in its write.
+func (a *attempt) isCounterSet() bool { return len(a.ops) > 0 && a.ops[0].kind == opCounterSet }
+
+func (w *world) isDuplicateIn(write *replication.Write, sent *op) bool {
+	return slices.ContainsFunc(write.Ops, func(prepared replication.Op) bool {
+		found, _ := w.history.findOp(prepared.Payload)
+		return prepared.IsDuplicate && found == sent
+	})
 }
 
 func (p *process) finishWrite(write *replication.Write) {
-	w, sent := p.world, write.Caller.(attempt)
+	w, sent := p.world, write.Caller.(*attempt)
 	if write.NeedsPreparation {
-		w.schedule(0, func() { p.run(sent.resubmit) })
+		w.schedule(0, func() { p.run(func() { p.advanceWrite(sent) }) })
 		return
 	}
+	sent.write.Finish()
 	isTokenPending := write.Reply.IsTokenPending(write.After) && write.After.Time().Sub(wallClockStart)-w.now > hlc.MaxTokenAdvance-maxClockError
-	isRouted := sent.replyToRouter != nil
+	isRouted, setsCounter := sent.replyToRouter != nil, func(prepared replication.Op) bool { return prepared.SetsCounter }
 	if isRouted {
 		sent.replyToRouter(write.Reply)
-	} else if after := write.After; isTokenPending && sent.resubmit == nil { // As a router does. A counter set waits for its next attempt.
+	} else if after := write.After; isTokenPending && !slices.ContainsFunc(write.Ops, setsCounter) { // As a router does. A counter set waits for its next attempt.
 		w.schedule(tokenPollInterval, func() {
 			if !w.isHealed {
 				w.deliverAttempt(sent.ops, after)
@@ -240,7 +256,7 @@ func (p *process) finishWrite(write *replication.Write) {
 			if op.token == 0 && !isRouted {
 				op.token, op.endedAt = write.Reply.Timestamp, w.now
 			}
-			if write.Ops[index].IsDuplicate {
+			if w.isDuplicateIn(write, op) {
 				w.record("duplicate acknowledged", p.ID, op.index)
 			}
 			continue

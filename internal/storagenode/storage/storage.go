@@ -9,10 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/engine/crdt"
-	"github.com/feeddb/feeddb/internal/engine/identity"
 	"github.com/feeddb/feeddb/internal/engine/wal"
-	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/replication/pack"
@@ -31,8 +28,6 @@ type Store interface {
 	Apply(entries []stream.Entry) error
 	ApplyPacks(sources []pack.Pack, yield func()) error
 	Applied(shard.ID) stream.Vector
-	FindIdentities([]identity.Lookup) error
-	ReadCounters(collection schema.CollectionID, id []byte, lookups []identity.Lookup) (crdt.Counters, error)
 	InstallSnapshot(shard.ID, io.Reader) (stream.Vector, error)
 	DropShard(shard.ID) error
 	Reclaim(id shard.ID, horizon time.Time) error

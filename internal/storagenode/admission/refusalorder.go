@@ -1,4 +1,4 @@
-package storagenode
+package admission
 
 import (
 	"github.com/feeddb/feeddb/api"
@@ -18,7 +18,8 @@ type entityRefusals struct{ lifecycle, fields, increments api.Code }
 
 // recordOp takes the next op with the code that refuses it by itself, or "", and returns its final code.
 func (r *refusalOrder) recordOp(payload []byte, code api.Code) api.Code {
-	if code == "" && r.byEntity == nil || r.op.DecodeAbridged(payload) != nil || r.op.Lifecycle == operation.LifecyclePurge {
+	isUnaffected := code == "" && r.byEntity == nil
+	if isUnaffected || r.op.DecodeAbridged(payload) != nil || r.op.Lifecycle == operation.LifecyclePurge {
 		return code
 	}
 	key := string(crdt.AppendKey(nil, r.op.Collection, r.op.ID))

@@ -1,4 +1,4 @@
-package storagenode
+package admission
 
 import (
 	"testing"

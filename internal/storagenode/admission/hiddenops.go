@@ -1,4 +1,4 @@
-package storagenode
+package admission
 
 import (
 	"github.com/feeddb/feeddb/api"
@@ -9,7 +9,7 @@ import (
 
 // appendHiddenOps appends the ops on purged entities, and the field changes of deleted ones.
 // An entity's state is that of the store, followed by the earlier elements of ops.
-func (n *Node) appendHiddenOps(hidden []api.HiddenOp, ops []replication.Op) []api.HiddenOp {
+func appendHiddenOps(hidden []api.HiddenOp, ops []replication.Op, store Store) []api.HiddenOp {
 	var header operation.Op
 	var changedInBatch map[string]operation.Lifecycle
 	key := make([]byte, 0, 64)
@@ -18,7 +18,7 @@ func (n *Node) appendHiddenOps(hidden []api.HiddenOp, ops []replication.Op) []ap
 		key = crdt.AppendKey(key[:0], header.Collection, header.ID)
 		lifecycle, isChanged := changedInBatch[string(key)]
 		if !isChanged {
-			lifecycle = n.store.GetLifecycle(ops[index].Shard, key)
+			lifecycle = store.GetLifecycle(ops[index].Shard, key)
 		}
 		switch {
 		case lifecycle == operation.LifecyclePurge:

@@ -1,4 +1,4 @@
-package storage
+package admission
 
 import (
 	"cmp"
@@ -7,13 +7,12 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/identity"
 	"github.com/feeddb/feeddb/internal/model/operation"
-	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/replication"
 )
 
 // resolveCounterSets replaces the total in each set of a counter with the initial value that gives that total
 // after the increments that the store has applied and those of the batch's earlier ops. It overwrites decoded.
-func (s *Storage) resolveCounterSets(ops []replication.Op, decoded *operation.Op, catalog *schema.Catalog) error {
+func resolveCounterSets(store Store, ops []replication.Op, decoded *operation.Op) error {
 	opsByEntity := map[string][]*replication.Op{}
 	var entitiesWithSet []string
 	for index := range ops {
@@ -30,7 +29,7 @@ func (s *Storage) resolveCounterSets(ops []replication.Op, decoded *operation.Op
 	}
 	for _, entity := range entitiesWithSet {
 		if entityOps := opsByEntity[entity]; entityOps != nil {
-			if err := s.resolveEntitySets(entityOps, decoded, catalog); err != nil {
+			if err := resolveEntitySets(store, entityOps, decoded); err != nil {
 				return fmt.Errorf("resolve the counter sets of entity %q: %w", decoded.ID, err)
 			}
 			delete(opsByEntity, entity)
@@ -40,13 +39,13 @@ func (s *Storage) resolveCounterSets(ops []replication.Op, decoded *operation.Op
 }
 
 // resolveEntitySets finds the duplicates among ops again, at the instant at which it reads their entity's sums.
-func (s *Storage) resolveEntitySets(ops []*replication.Op, decoded *operation.Op, catalog *schema.Catalog) error {
+func resolveEntitySets(store Store, ops []*replication.Op, decoded *operation.Op) error {
 	lookups := make([]identity.Lookup, len(ops))
 	for index, op := range ops {
 		decoded.DecodeHeader(op.Payload)
 		lookups[index] = identity.Lookup{Identity: decoded.Identity, Shard: op.Shard}
 	}
-	counters, err := s.store.ReadCounters(decoded.Collection, decoded.ID, lookups)
+	counters, err := store.ReadCounters(decoded.Collection, decoded.ID, lookups)
 	if err != nil {
 		return err
 	}

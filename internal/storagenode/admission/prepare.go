@@ -1,4 +1,4 @@
-package storage
+package admission
 
 import (
 	"errors"
@@ -12,13 +12,12 @@ import (
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/model/weights"
 	"github.com/feeddb/feeddb/internal/replication"
-	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
 // ErrCollectionDeleted means that a router has encoded an op with an outdated catalog. Every store would ignore that op.
 var ErrCollectionDeleted = errors.New("the op's collection has been deleted")
 
-// writeScratch is the reusable memory of PrepareWrite.
+// writeScratch is the reusable memory of prepareOps.
 type writeScratch struct {
 	decoded operation.Op
 	lookups []identity.Lookup
@@ -26,10 +25,11 @@ type writeScratch struct {
 
 var writeScratchPool = sync.Pool{New: func() any { return new(writeScratch) }}
 
-// PrepareWrite fills write from a request: it validates the ops and finds the duplicates.
-func (s *Storage) PrepareWrite(write *replication.Write, request *storageapi.WriteRequest, catalog *schema.Catalog) error {
+// prepareOps fills the replication.Write from the request: it validates the ops and finds the duplicates.
+func (w *Write) prepareOps() error {
+	write, request, catalog := &w.Write, w.request, w.origin.GetCatalog()
 	write.After, write.TimeLeft, write.Ops = request.After, request.TimeLeft, slices.Grow(write.Ops[:0], len(request.Ops))[:len(request.Ops)]
-	write.ExpiresAt = request.ExpiresAt
+	write.ExpiresAt, write.Freshness = request.ExpiresAt, w.origin.GetFreshness()
 	scratch := writeScratchPool.Get().(*writeScratch)
 	defer writeScratchPool.Put(scratch)
 	decoded, lookups := &scratch.decoded, scratch.lookups[:0]
@@ -40,7 +40,7 @@ func (s *Storage) PrepareWrite(write *replication.Write, request *storageapi.Wri
 			return fmt.Errorf("prepare op %d: %w", index, err)
 		}
 		op := &write.Ops[index]
-		*op = replication.Op{Shard: shard.ForEntity(decoded.ID, len(s.options.Map.Shards)), Payload: payload, HasWindow: decoded.WindowMillis != 0}
+		*op = replication.Op{Shard: shard.ForEntity(decoded.ID, w.origin.ShardCount), Payload: payload, HasWindow: decoded.WindowMillis != 0}
 		op.SetsCounter = decoded.HasChange(operation.KindSetCounter)
 		setsCounter = setsCounter || op.SetsCounter
 		if !decoded.Identity.IsZero() {
@@ -49,7 +49,7 @@ func (s *Storage) PrepareWrite(write *replication.Write, request *storageapi.Wri
 		}
 	}
 	scratch.lookups = lookups
-	if err := s.store.FindIdentities(lookups); err != nil {
+	if err := w.origin.Store.FindIdentities(lookups); err != nil {
 		return fmt.Errorf("find duplicate ops: %w", err)
 	}
 	for index := range write.Ops {
@@ -58,7 +58,7 @@ func (s *Storage) PrepareWrite(write *replication.Write, request *storageapi.Wri
 		}
 	}
 	if setsCounter {
-		return s.resolveCounterSets(write.Ops, decoded, catalog)
+		return resolveCounterSets(w.origin.Store, write.Ops, decoded)
 	}
 	return nil
 }
