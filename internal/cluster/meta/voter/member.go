@@ -107,7 +107,7 @@ func (m *member) receiveMessage(from shardmap.NodeID, payload []byte) error {
 	if message.GetType() == raftpb.MsgPreVote && message.GetTerm() > 0 {
 		m.raiseTerm(message.GetTerm() - 1) // The sender's own term; see quorumRecovery.
 	}
-	previousTerm := m.node.BasicStatus().GetTerm()
+	previousTerm, wasLeader := m.node.BasicStatus().GetTerm(), m.isLeader()
 	// Step refuses only messages that are safe to drop, such as a response from a removed voter.
 	_ = m.node.Step(message)
 	status := m.node.BasicStatus()
@@ -115,8 +115,15 @@ func (m *member) receiveMessage(from shardmap.NodeID, payload []byte) error {
 	if isFromLeader || status.GetTerm() != previousTerm {
 		m.resetElectionTimer()
 	}
+	if wasLeader && message.GetType() == raftpb.MsgAppResp && !m.isLeader() {
+		m.hastenElection()
+	}
 	return nil
 }
+
+// hastenElection makes a leader that a recovery has deposed campaign at its next tick. No other voter is a candidate then, and
+// their timeouts can end in the same tick and split the vote, which would leave the group without a leader for seconds.
+func (m *member) hastenElection() { m.timeoutTicks = 1 + m.idleTicks }
 
 // raiseTerm makes the voter a follower without a leader in term, unless it has reached that term.
 func (m *member) raiseTerm(term uint64) {

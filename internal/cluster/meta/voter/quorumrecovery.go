@@ -71,7 +71,10 @@ func (v *Voter) receiveTermRequest(from shardmap.NodeID, payload []byte) error {
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	v.member.raiseTerm(term)
+	wasLeader := v.member.isLeader()
+	if v.member.raiseTerm(term); wasLeader && !v.member.isLeader() {
+		v.member.hastenElection()
+	}
 	v.sendMessage(from, kindUnfencedRecord, v.getRecord().encode())
 	return nil
 }

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -152,5 +153,28 @@ func TestForgottenVoteElectsNoSecondLeader(t *testing.T) {
 	g.runUntilUnfenced("b", "abcd")
 	if term := g.voters["b"].Status().Term; votedTerm != 12 || term < votedTerm {
 		t.Errorf("two leaders: b voted in term %d and can vote again after term %d, expected 12 for both", votedTerm, term)
+	}
+}
+
+// A change is refused after 10 ticks without a leader, which one election timeout and a split vote exceed.
+func TestRecoveryBesideSilentVotersKeepsALeader(t *testing.T) {
+	const seedCount, maxLeaderlessTicks, running = 200, 2, "abcde"
+	seedCounts := map[int]int{}
+	for seed := range uint64(seedCount) {
+		g := startScriptedGroup(t, "abcdef")
+		*g.random = *rand.New(rand.NewPCG(seed, 0))
+		g.restartEmpty("e")
+		leaderlessTicks := 0
+		for range 40 {
+			g.runTicks(1, running, running)
+			if !slices.ContainsFunc(g.ids[:len(running)], func(id shardmap.NodeID) bool { return g.voters[id].Status().CanPropose }) {
+				leaderlessTicks++
+			}
+		}
+		g.expectFenced("e", false)
+		seedCounts[leaderlessTicks]++
+	}
+	if slices.Max(slices.Collect(maps.Keys(seedCounts))) > maxLeaderlessTicks {
+		t.Errorf("seeds by their ticks without a leader = %v, expected at most %d ticks", seedCounts, maxLeaderlessTicks)
 	}
 }
