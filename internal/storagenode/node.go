@@ -372,15 +372,19 @@ func (n *Node) ReportQueryDelay(delay time.Duration) { n.throttle.recordDelay(de
 func (n *Node) Close() (err error) {
 	n.closeOnce.Do(func() {
 		wasRunning := n.stop(errClosed)
-		n.goroutines.Wait()
-		if wasRunning {
-			n.saveTime(n.getTimeToSave(n.uptime.Elapsed()))
-			_, err = n.store.Checkpoint()
-		}
-		n.metrics.unregister()
-		err = errors.Join(err, n.storage.Close())
+		err = n.store.RunShutdown(func() error { return n.closeStorage(wasRunning) })
 	})
 	return err
+}
+
+func (n *Node) closeStorage(wasRunning bool) (err error) {
+	n.goroutines.Wait()
+	if wasRunning {
+		n.saveTime(n.getTimeToSave(n.uptime.Elapsed()))
+		_, err = n.store.Checkpoint()
+	}
+	n.metrics.unregister()
+	return errors.Join(err, n.storage.Close())
 }
 
 func (n *Node) hasRetention(id schema.CollectionID) bool {

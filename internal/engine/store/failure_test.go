@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -147,6 +148,30 @@ func TestManifestWriteWaitsForSpace(t *testing.T) {
 	h.runCheckpoint()
 	assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
 	assertion.RequireNoError(t, h.compareStore())
+}
+
+func TestCloseWhileTheManifestWaitsForSpace(t *testing.T) {
+	var isFull, hasFailed atomic.Bool
+	h := newHarness(t, 1, Options{FS: errorfs.Wrap(vfs.NewCrashableMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isFull.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "MANIFEST") {
+			hasFailed.Store(true)
+			return syscall.ENOSPC
+		}
+		return nil
+	}))})
+	h.applyRandomEntries(200)
+	h.runCheckpoint()
+	h.applyRandomEntries(200)
+	isFull.Store(true)
+	blocked := h.store
+	h.store = nil
+	go blocked.Checkpoint()
+	assertion.WaitUntil(t, time.Minute, "a write of the manifest has failed", hasFailed.Load)
+	if err := blocked.Close(); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("Close = %v, expected ENOSPC", err)
+	}
+	assertion.RequireNoError(t, h.reopenStore(h.cloneDisk()))
+	assertion.RequireNoError(t, h.replayAndCompare())
 }
 
 // damageFile flips a bit of a file, truncates it or removes it, and describes what it did.

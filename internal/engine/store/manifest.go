@@ -58,8 +58,11 @@ func (s *Store) removeEarlierManifests(created pebble.ManifestCreateInfo) {
 func (s *Store) retryWhileDiskFull(attempt func() error) error {
 	for attemptCount := 0; ; attemptCount++ {
 		err := delayIfDiskFull(attempt())
-		if !errors.Is(err, syscall.ENOSPC) || s.backgroundContext.Err() != nil {
+		if !errors.Is(err, syscall.ENOSPC) {
 			return err
+		}
+		if s.shutdown.isRequested.Load() {
+			s.shutdown.abandon()
 		}
 		if attemptCount == 0 {
 			s.options.Logger.Error("checkpoints are waiting for disk space", "error", err)

@@ -155,6 +155,7 @@ type Store struct {
 	backgroundContext context.Context
 	stopBackground    context.CancelFunc
 	background        sync.WaitGroup
+	shutdown          shutdown
 	closeOnce         sync.Once
 }
 
@@ -174,6 +175,7 @@ func Open(options Options) (*Store, error) {
 		reservations:     reservations{byEntity: map[crdt.SeededHash]*reservation{}},
 		entityHasher:     entityHasher(shard.NewSecret()),
 		setSizes:         newSetSizes(),
+		shutdown:         shutdown{abandoned: make(chan struct{})},
 		checkpointSignal: make(chan struct{}, 1),
 		sweepSignal:      make(chan struct{}, 1),
 	}
@@ -207,24 +209,26 @@ func Open(options Options) (*Store, error) {
 
 // Close waits for running calls and releases the store. Changes since the last checkpoint are discarded.
 func (s *Store) Close() (err error) {
-	s.closeOnce.Do(func() {
-		s.failure.CompareAndSwap(nil, &ErrClosed)
-		defer s.throttle.Suspend()() // Pebble waits for its running compactions.
-		s.stopBackground()
-		s.background.Wait()
-		for s.activeCallCount.Load() > 0 {
-			time.Sleep(time.Millisecond)
-		}
-		s.unregisterMetrics()
-		s.lists.Close()
-		for _, collectionIndex := range s.collections.Load().indexes {
-			if collectionIndex != nil {
-				err = errors.Join(err, collectionIndex.Close())
-			}
-		}
-		err = errors.Join(err, s.database.Close(), s.databaseConfig.Lock.Close())
-	})
+	s.closeOnce.Do(func() { err = s.RunShutdown(s.releaseResources) })
 	return err
+}
+
+func (s *Store) releaseResources() (err error) {
+	s.failure.CompareAndSwap(nil, &ErrClosed)
+	defer s.throttle.Suspend()() // Pebble waits for its running compactions.
+	s.stopBackground()
+	s.background.Wait()
+	for s.activeCallCount.Load() > 0 {
+		time.Sleep(time.Millisecond)
+	}
+	s.unregisterMetrics()
+	s.lists.Close()
+	for _, collectionIndex := range s.collections.Load().indexes {
+		if collectionIndex != nil {
+			err = errors.Join(err, collectionIndex.Close())
+		}
+	}
+	return errors.Join(err, s.database.Close(), s.databaseConfig.Lock.Close())
 }
 
 // Err returns the failure that has stopped the store, or nil. After a failed read the state in

@@ -199,9 +199,11 @@ func (f *Follower) Failed() <-chan error { return f.failed }
 // Close stops following, and saves the store or, if it is corrupt, deletes it.
 func (f *Follower) Close() error {
 	f.cancel()
-	f.goroutines.Wait()
-	_, err := f.store.Checkpoint()
-	err = errors.Join(err, f.store.Close())
+	err := f.store.RunShutdown(func() error {
+		f.goroutines.Wait()
+		_, err := f.store.Checkpoint()
+		return errors.Join(err, f.store.Close())
+	})
 	if errors.Is(err, store.ErrCorrupt) {
 		return os.RemoveAll(f.options.StoreOptions.Directory)
 	}
