@@ -26,6 +26,10 @@ type QueryResponse struct {
 	ViewerMissing bool `json:"viewer_missing"`
 	// ViewerFound is nil for a query without a viewer. It is false if the viewer is unknown or purged, or its shard is missing.
 	ViewerFound *bool `json:"viewer_found,omitzero"`
+	// Approximate and SimilarityUsed are nil for a query without a Similarity. Approximate is false only if no better hit exists.
+	Approximate *bool `json:"approximate,omitzero"`
+	// SimilarityUsed is false if every cosine is 0, because the viewer has no vector or is missing.
+	SimilarityUsed *bool `json:"similarity_used,omitzero"`
 	// NextCursor continues a query that had a Cursor.
 	NextCursor string  `json:"next_cursor,omitzero"`
 	TookMS     float64 `json:"took_ms"`

@@ -94,7 +94,7 @@ paths:
           description: The exact top hits of the shards that are not missing. Check `degraded`.
           content: {application/json: {schema: {$ref: "#/components/schemas/QueryResponse"}}}
         "503":
-          description: The router is not ready, or the shard of a required viewer is missing.
+          description: The router is not ready, or the shard of a required viewer or of similarity's to_id is missing.
           content: {application/json: {schema: {$ref: "#/components/schemas/ReadErrorResponse"}}}
         4XX: {$ref: "#/components/responses/Error"}
         5XX: {$ref: "#/components/responses/Error"}
@@ -432,7 +432,8 @@ components:
       additionalProperties: false
       required: [type]
       properties:
-        type: {type: string, enum: [counter, set, weights, keyword, keywords, text, number, boolean, timestamp, json]}
+        type: {type: string, enum: [counter, set, weights, keyword, keywords, text, number, boolean, timestamp, json, vector]}
+        dimensions: {type: integer, minimum: 1, maximum: 1024, description: A vector field requires it. It cannot change.}
         ttl: {type: string, example: 168h, description: The lifetime of a set's elements. It cannot change.}
         half_life: {type: string, example: 1h, description: Makes a counter decay. A weights field requires it. It cannot change.}
     RankProfile:
@@ -498,7 +499,7 @@ components:
         collection: {type: string}
         id: {$ref: "#/components/schemas/ID"}
         op_id: {type: string, format: uuid, description: A UUIDv7 under which the op takes effect once and keeps its order. Required with increment and increment_weights.}
-        set: {type: object, additionalProperties: true, description: "Assigns registers, the totals of counters, and a WeightMap or Weights to a weights field. null clears one."}
+        set: {type: object, additionalProperties: true, description: "Assigns registers, the totals of counters, a Vector to a vector field, and a WeightMap or Weights to a weights field. null clears one."}
         initial: {type: object, additionalProperties: true, description: "A 64-bit integer for each counter, or a number or DecayedValue for a decayed one, or a WeightMap or Weights. null is 0."}
         initial_decayed: {type: object, additionalProperties: {$ref: "#/components/schemas/DecayedValue"}, description: A typed form of initial for decayed counters.}
         increment:
@@ -615,6 +616,7 @@ components:
             - {type: array, maxItems: 8, items: {$ref: "#/components/schemas/Diversity"}}
         rerank: {$ref: "#/components/schemas/Rerank"}
         explore: {$ref: "#/components/schemas/Explore"}
+        similarity: {$ref: "#/components/schemas/Similarity"}
         page_after: {$ref: "#/components/schemas/PageAfter"}
         stale: {type: string, enum: [include, exclude], default: include}
         fields: {$ref: "#/components/schemas/Strings"}
@@ -664,6 +666,23 @@ components:
         candidates: {type: integer, minimum: 1, maximum: 2000, description: At least the limit.}
         expression: {type: string, maxLength: 4096, example: "score + w * log2(1 + likes / (views + 100))"}
         parameters: {type: object, maxProperties: 100, additionalProperties: {type: number, format: double}}
+    Vector:
+      description: One number for each dimension, or the base64 of those as little-endian float32. It is stored with length 1 and 8 bits a number.
+      oneOf:
+        - {type: array, minItems: 1, maxItems: 1024, items: {type: number, format: float}}
+        - {type: string, format: byte}
+    Similarity:
+      description: Adds weight * cosine to each score. Items without a vector in field never match. It has exactly one of to, to_viewer and to_id.
+      type: object
+      additionalProperties: false
+      required: [field, weight]
+      properties:
+        field: {type: string}
+        weight: {type: number, format: double, description: Positive.}
+        to: {$ref: "#/components/schemas/Vector"}
+        to_viewer: {type: string, description: "A vector field of the viewer. If the viewer has none, every cosine is 0."}
+        to_id: {$ref: "#/components/schemas/ID"}
+        exact: {type: boolean, default: false, description: Searches until the page is proven. The shards that the deadline cuts off are missing.}
     Explore:
       description: Fills positions with random entities that pass filters and the query's filters, text and exclusions.
       type: object
@@ -721,6 +740,8 @@ components:
         took_ms: {type: number}
         viewer_missing: {type: boolean, description: The query ran with empty lists.}
         viewer_found: {type: boolean, description: "Present if the query has a viewer. False if that is unknown or purged, or its shard is missing."}
+        approximate: {type: boolean, description: Present if the query has a similarity. False only if no better hit exists.}
+        similarity_used: {type: boolean, description: Present if the query has a similarity. False if the viewer has no vector or is missing.}
         next_cursor: {type: string, description: Present if the query has a cursor.}
         explain: {type: array, items: {$ref: "#/components/schemas/CallTrace"}}
     Hit:
@@ -731,7 +752,7 @@ components:
         deleted: {$ref: "#/components/schemas/Deleted"}
         id: {$ref: "#/components/schemas/ID"}
         shard: {type: integer}
-        score: {type: number, format: double, description: "The base score plus the boost that boost_mode selects, or the value of rerank's expression."}
+        score: {type: number, format: double, description: "The base score plus the boost that boost_mode selects and the weighted cosine of similarity, or the value of rerank's expression."}
         explored: {type: boolean, description: Present and true for a random hit at one of the positions of explore.}
         source: {type: string, description: "The name of the source that the hit belongs to, if that has one."}
         fields: {$ref: "#/components/schemas/Fields"}

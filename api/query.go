@@ -17,15 +17,16 @@ type QueryRequest struct {
 	Exclude   *Exclude   `json:"exclude,omitzero"`
 	PageAfter *PageAfter `json:"page_after,omitzero"`
 	// BoostMode is BoostModeMax (the default) or BoostModeSum.
-	BoostMode string     `json:"boost_mode,omitzero"`
-	Diversity *Diversity `json:"diversity,omitzero"`
-	Rerank    *Rerank    `json:"rerank,omitzero"`
-	Explore   *Explore   `json:"explore,omitzero"`
+	BoostMode  string      `json:"boost_mode,omitzero"`
+	Diversity  *Diversity  `json:"diversity,omitzero"`
+	Rerank     *Rerank     `json:"rerank,omitzero"`
+	Explore    *Explore    `json:"explore,omitzero"`
+	Similarity *Similarity `json:"similarity,omitzero"`
 	// Cursor is "" for the first page of a scroll, and then the NextCursor of the previous page.
 	Cursor *string `json:"cursor,omitzero"`
 	// Stale is StaleInclude (the default) or StaleExclude.
 	Stale string `json:"stale,omitzero"`
-	// Fields names the fields of each hit. The default is every field but sets and weights.
+	// Fields names the fields of each hit. The default is every field but sets, weights and vectors.
 	Fields []string `json:"fields,omitzero"`
 	// IncludeDeleted also returns deleted entities, each with Hit.Deleted. It needs the write token.
 	IncludeDeleted bool `json:"include_deleted,omitzero"`
@@ -45,7 +46,7 @@ const (
 	BoostModeSum = "sum" // It includes the sum of those boosts.
 )
 
-// Viewer names the entity whose fields InViewer, NotInViewer, WeightedByViewer and ViewerFields refer to.
+// Viewer names the entity whose fields InViewer, NotInViewer, WeightedByViewer, ToViewer and ViewerFields refer to.
 type Viewer struct {
 	Collection string `json:"collection"`
 	ID         string `json:"id"`

@@ -33,6 +33,7 @@ var cases = []struct {
 	{"exact_values", checkExactValues},
 	{"scrolling", checkScrolling},
 	{"weights", checkWeights},
+	{"similarity", checkSimilarity},
 	{"invalid_and_hidden_ops", checkInvalidAndHiddenOps},
 	{"credentials", checkCredentials},
 	{"visibility", checkVisibility},

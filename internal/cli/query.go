@@ -22,6 +22,7 @@ func init() { register(newQueryCommand) }
 // queryFlags override and extend the query in file.
 type queryFlags struct {
 	pageFlags
+	similarity                                 similarityFlags
 	file, viewer, cursor                       string
 	overrides                                  api.QueryRequest
 	deadline                                   time.Duration
@@ -38,6 +39,7 @@ A degraded answer is printed with its missing and stale shards, and the exit cod
   feeddb query videos --viewer users/u7 --source 'topics=cats^2.5' --source 'creator@follows^4' --source '*^-8' --exclude hidden,seen
   feeddb query videos --source 'cats:topics=cats^2/14' --source 'explore:*^0/6' --diversity creator=2 --cursor ''
   feeddb query videos --rerank 'score + w * likes / (views + 100)' --parameter w=2 --min-gap creator=3 --explore 4,14 --explore-filter 'views<500'
+  feeddb query videos --similar-to-id v42 --similarity-weight 20
   feeddb query --file feed.json --json`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -46,7 +48,7 @@ A degraded answer is printed with its missing and stale shards, and the exit cod
 	flags.StringVar(&options.overrides.Text, "text", "", "`words` that every hit contains")
 	flags.StringVar(&options.overrides.RankProfile, "rank-profile", "", "`name` of the rank profile (default the schema's default_rank_profile, or its only profile)")
 	flags.IntVar(&options.overrides.Limit, "limit", 0, "most hits (default 20, or the number of ids if that is more)")
-	flags.StringSliceVar(&options.overrides.Fields, "fields", nil, "`fields` to return (default all that are not sets)")
+	flags.StringSliceVar(&options.overrides.Fields, "fields", nil, "`fields` to return (default all but sets, weights and vectors)")
 	flags.StringVar(&options.overrides.Stale, "stale", "", "include or exclude stale shards (default include)")
 	flags.BoolVar(&options.overrides.IncludeDeleted, "include-deleted", false, "also return deleted entities; needs the write token")
 	flags.BoolVar(&options.overrides.Explain, "explain", false, "show the time and the candidates of each storage node")
@@ -56,6 +58,7 @@ A degraded answer is printed with its missing and stale shards, and the exit cod
 	flags.StringArrayVar(&options.sources, "source", nil, "`source` of candidates: "+sourceSyntax)
 	flags.StringVar(&options.overrides.BoostMode, "boost-mode", "", "max or sum of the boosts of the matching sources (default max)")
 	options.addFlags(flags)
+	options.similarity.addFlags(flags)
 	flags.StringArrayVar(&options.filters, "filter", nil, "`condition`: FIELD=A,B, FIELD!=A,B, FIELD!@VIEWER_SET, FIELD? or FIELD!? for whether it has a value, or FIELD with >, >=, < or <= and a value")
 	flags.StringArrayVar(&options.anyFilters, "filter-any", nil, "`conditions` as for --filter, separated by ||, of which one must hold")
 	flags.StringSliceVar(&options.excludedSets, "exclude", nil, "the viewer's `sets` of ids to leave out")
@@ -142,7 +145,7 @@ func (f *queryFlags) addConditions(query *api.QueryRequest, getSchema schemaGett
 		query.Filters = append(query.Filters, api.Filter{Any: alternatives})
 	}
 	query.Filters, err = appendFilters(query.Filters, "--filter", f.filters, getSchema)
-	return cmp.Or(err, f.applyFlags(query, getSchema))
+	return cmp.Or(err, f.applyFlags(query, getSchema), f.similarity.applyFlags(query, getSchema))
 }
 
 func appendFilters(filters []api.Filter, flagName string, texts []string, getSchema schemaGetter) ([]api.Filter, error) {

@@ -65,8 +65,11 @@ func (p *listPartitioner) getLists(callIndex int) []query.KeyList {
 	return p.lists
 }
 
-// isInCondition reports whether a source or filter compares a field with the viewer's list at index.
+// isInCondition reports whether a source, filter or similarity compares a field with the viewer's list at index.
 func isInCondition(plan *query.Plan, index int) bool {
+	if plan.Similarity.FromViewer && plan.Similarity.ViewerList == index {
+		return true
+	}
 	usesList := func(condition *query.Condition) bool { return condition.FromViewer && condition.ViewerList == index }
 	return query.ContainsCondition(plan.Filters, usesList) || slices.ContainsFunc(plan.Sources, func(source query.Source) bool { return usesList(&source.Condition) })
 }

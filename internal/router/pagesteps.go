@@ -27,7 +27,8 @@ func preparePageSteps(query *request.Query, read *routing.Read) {
 // hasFailed reports whether the response is an error, and has no hits.
 func (a *Answer) hasFailed() bool {
 	lacksViewer := a.IsViewerMissing && a.query.ViewerRequired
-	return lacksViewer || a.IsTooLarge || a.isRefused()
+	lacksInput := lacksViewer || a.IsTargetMissing()
+	return lacksInput || a.IsTooLarge || a.isRefused()
 }
 
 func (a *Answer) isRefused() bool { return a.IsRefused || a.Refusal != nil }

@@ -93,6 +93,9 @@ func (r *Router) BeginQuery(query *request.Query, caller Caller) *Answer {
 	for _, id := range query.Plan.IDs {
 		read.Shards.Add(shard.ForEntity(id, read.ShardCount))
 	}
+	if len(query.TargetID) > 0 {
+		read.Shards.Add(shard.ForEntity(query.TargetID, read.ShardCount))
+	}
 	if len(query.Viewer.ID) > 0 {
 		read.HasViewer, read.ViewerRequired, read.ViewerShard = true, query.ViewerRequired, shard.ForEntity(query.Viewer.ID, read.ShardCount)
 		read.Shards.Add(read.ViewerShard)
@@ -121,6 +124,9 @@ func (a *Answer) Resume() (wakeAt time.Time, isDone bool) {
 			a.beginProfile(&a.read, a.nextProfiles[0])
 			a.nextProfiles = a.nextProfiles[1:]
 		case gatherDone:
+			if a.retryExactly() {
+				continue
+			}
 			a.router.logIfSlow(a, a.finish(a.read.Start), a.requestID)
 			return time.Time{}, true
 		}
@@ -244,6 +250,9 @@ func (a *Answer) receiveOutcomes(hasAlternative bool) (state gatherState, hasLar
 func (a *Answer) finish(arrival time.Time) (took time.Duration) {
 	now := time.Now()
 	a.Result = a.gather.Finish(now)
+	if a.query != nil && len(a.query.TargetID) > 0 {
+		a.addTargetCoverage()
+	}
 	if a.query != nil && a.query.HasPageSteps() {
 		a.runPageSteps(arrival)
 		now = time.Now()

@@ -56,6 +56,12 @@ func (p *Printer) PrintSummary(answer *api.QueryResponse) {
 	} else if answer.ViewerFound != nil && !*answer.ViewerFound {
 		p.Printf("  The viewer is unknown or purged, so the query ran with empty lists.\n")
 	}
+	if answer.SimilarityUsed != nil && !*answer.SimilarityUsed {
+		p.Printf("  The query has no vector of the viewer, so every cosine is 0.\n")
+	}
+	if answer.Approximate != nil && *answer.Approximate {
+		p.Printf("  The page is approximate: better hits may be absent. --exact proves it.\n")
+	}
 	if answer.NextCursor != "" {
 		p.Printf("Next page: --cursor %s\n", answer.NextCursor)
 	}

@@ -241,6 +241,9 @@ func (m *columnMapper) addCell(op *api.Op, input cell) error {
 	if use.fieldType == "weights" {
 		return m.addWeightsCell(op, input)
 	}
+	if use.fieldType == "vector" {
+		return m.addVectorCell(op, input)
+	}
 	value, err := m.options.parseCell(use.fieldType, input)
 	switch {
 	case err != nil && isMissingMarker(input.text):

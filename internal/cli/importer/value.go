@@ -45,6 +45,9 @@ func (f Format) ParseValue(field api.Field, text string) (any, error) {
 	if field.Type == "weights" {
 		return ParseWeights([]byte(text))
 	}
+	if field.Type == "vector" {
+		return ParseVector(text, field.Dimensions)
+	}
 	if field.HalfLife != "" {
 		return f.ParseDecayedValue(text)
 	}

@@ -73,6 +73,7 @@ func (x *Index) searchWithDeleted(plan *query.Plan, scope *query.Scope, hits *qu
 			err = x.searchDeleted(&remaining, scope, &deleted)
 		}
 		hits.Candidates += visible.Candidates + deleted.Candidates
+		hits.IsApproximate = hits.IsApproximate || visible.IsApproximate
 		if err == nil {
 			matches, err = appendMatches(matches, &visible, &deleted, plan.Projection.IsSet)
 		}

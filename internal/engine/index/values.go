@@ -41,6 +41,20 @@ func (x *Index) ReadValues(id []byte, values *Values) (exists bool) {
 	return w.handle.Exists
 }
 
+// AppendBody appends the body of a field of id that is not of fixed width, or nothing if that is absent.
+func (x *Index) AppendBody(buffer, id []byte, field schema.FieldID) []byte {
+	if x.IsRetired() {
+		return buffer
+	}
+	w := x.beginWrite(id)
+	defer w.finish()
+	if !w.handle.Exists {
+		return buffer
+	}
+	body, _ := x.store.Record(w.previous.Record).Body(&w.change.Layout.Fields[field])
+	return append(buffer, body...)
+}
+
 // AreWellFormed reports whether values, which are from a file, could be a result of ReadValues.
 func (x *Index) AreWellFormed(values []schema.Value) bool {
 	return x.store.Layout().AreWellFormed(values)

@@ -15,14 +15,8 @@ import (
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
-// ReadLists appends, for each of fields, the query keys of the elements of that set of an entity, or the weights.List of that weights field.
-// It reuses the memory of the lists beyond len(lists). A deleted entity keeps its lists, and one that is unknown,
-// expired or purged gives query.ErrViewerNotFound. Only the lists of found entities are cached. It calls beforeLoad if the lists are not cached.
-func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error) {
-	if err := s.beginCall(); err != nil {
-		return lists, err
-	}
-	defer s.endCall()
+// readSetLists is ReadLists for sets and weights. Only the lists of found entities are cached.
+func (s *Store) readSetLists(collectionID schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error) {
 	if s.isExpiredViewer(collectionID, id) {
 		return lists, query.ErrViewerNotFound
 	}

@@ -47,6 +47,8 @@ type Search struct {
 	hits       query.Hits
 	yieldCount int
 
+	hasEstimatedTails bool
+
 	terms        []uint64
 	matchedRules []indexedRule
 	boostBounds  query.BoostBounds // Of the tails, if hasBoostBounds is true.
@@ -110,7 +112,7 @@ func (s *Search) SearchShards(shards shard.Set, lists []query.KeyList, limit int
 	if s.scope.Yield == nil {
 		s.scope.Yield = s.yieldOrStop
 	}
-	s.yieldCount = 0
+	s.yieldCount, s.hasEstimatedTails = 0, false
 	keyCount := (&query.Scope{ViewerLists: lists}).CountKeys(s.plan)
 	for attempt := 0; attempt < maxAttempts && keyCount <= maxProvenKeys && s.openView(now); attempt++ {
 		if s.index != s.copy.collections.Load().indexes[s.plan.Collection] { // It was dropped since Begin, and the view may be of its successor.
@@ -151,8 +153,18 @@ func (s *Search) yieldOrStop() {
 // FindUnproven returns those of shards whose tail may hold a hit of group that precedes last, which is nil for a short page.
 // shards must be among those of the last SearchShards.
 func (s *Search) FindUnproven(shards shard.Set, group int, last *query.Hit) shard.Set {
-	return s.findUnprovenWithBonus(shards, group, last, s.scope.ComputeMaxBonus(s.plan))
+	maxBonus := s.scope.ComputeMaxBonus(s.plan)
+	unproven := s.findUnprovenWithBonus(shards, group, last, maxBonus)
+	if s.hits.UnlikelyBonus == 0 || unproven.IsEmpty() {
+		return unproven
+	}
+	likelyUnproven := s.findUnprovenWithBonus(unproven, group, last, maxBonus-s.hits.UnlikelyBonus)
+	s.hasEstimatedTails = s.hasEstimatedTails || likelyUnproven != unproven
+	return likelyUnproven
 }
+
+// HasEstimatedTails reports whether, since the last SearchShards, FindUnproven has relied on query.Hits.UnlikelyBonus.
+func (s *Search) HasEstimatedTails() bool { return s.hasEstimatedTails }
 
 // findUnprovenWithBonus is FindUnproven for a tail in which no bonus exceeds maxBonus.
 func (s *Search) findUnprovenWithBonus(shards shard.Set, group int, last *query.Hit, maxBonus float64) (unproven shard.Set) {

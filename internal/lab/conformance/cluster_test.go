@@ -144,7 +144,9 @@ func checkMissingShards(t tester) {
 	t.applyOps(formatEach(`"id": "v%05d", "set": {"live": true}`, 40)...)
 	hits := decodeJSON[api.QueryResponse](t.T, t.sendQuery(`"limit": 40`).body).Hits
 	viewerShard := users.getShard("u1")
+	checkMissingTarget := prepareMissingTarget(t, "u1")
 	lostShards := t.killFullReplicas(viewerShard)
+	checkMissingTarget()
 	hits = slices.DeleteFunc(hits, func(hit api.Hit) bool { return slices.Contains(lostShards, hit.Shard) })
 
 	partialAnswer, err := json.Marshal(map[string]any{"hits": hits, "degraded": true, "missing_shards": lostShards})

@@ -28,9 +28,9 @@ func (s *Similarity) IsSet() bool { return s.Weight > 0 }
 // RequiresVector reports whether only the entities that have a vector in Field match.
 func (s *Similarity) RequiresVector() bool { return s.IsSet() && !s.IsOptional }
 
-// AppendVectorList appends a viewer's vector as an element of Scope.ViewerLists, whose lengths are multiples of 8.
-func AppendVectorList(list KeyList, stored vector.Vector) KeyList {
-	return append(append(list, stored...), make([]byte, -len(stored)&7)...)
+// PadList turns a viewer's vector into an element of Scope.ViewerLists, whose lengths are multiples of 8.
+func PadList(stored vector.Vector) KeyList {
+	return append(KeyList(stored), make([]byte, -len(stored)&7)...)
 }
 
 // ResolveTarget returns the target of similarity, or nil if there is none.

@@ -25,6 +25,7 @@ const (
 	InputScore InputKind = iota
 	InputParameter
 	InputField
+	InputSimilarity
 )
 
 // Input is the meaning of one variable of the expression.

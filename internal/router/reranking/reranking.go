@@ -120,6 +120,10 @@ func (r *Reranker) LoadColumn(column []float64, variable int) {
 		for row := range column {
 			column[row] = r.candidates[row].Score
 		}
+	case rerank.InputSimilarity:
+		for row := range column {
+			column[row] = query.Candidate(r.candidates[row].JSON).Cosine()
+		}
 	case rerank.InputParameter:
 		expression.Fill(column, input.Parameter)
 	case rerank.InputField:

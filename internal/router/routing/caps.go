@@ -178,6 +178,7 @@ func (g *Gather) selectDroppedShards() shard.Set {
 // EncodeHits appends the hits of a finished read to hits, as the reply of one node that holds all merged shards.
 func (g *Gather) EncodeHits(hits *query.Hits) {
 	var tagged []byte
+	hits.IsApproximate = g.result.IsApproximate
 	for index, hit := range g.result.Hits {
 		if g.Caps != nil {
 			tagged = append(g.tagPageHit(index).AppendTo(tagged[:0]), hit.JSON...)

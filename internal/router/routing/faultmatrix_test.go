@@ -32,6 +32,8 @@ func (t modelTier) FindUnproven(shards shard.Set, _ int, _ *query.Hit) shard.Set
 
 func (modelTier) RecordOutcome(bool) {}
 
+func (modelTier) HasEstimatedTails() bool { return false }
+
 // attachTier makes read a proven feed, or else a search that calls every node.
 func (m *model) attachTier(read *Read) {
 	read.HasViewer = m.random.Float64() < m.feedShare

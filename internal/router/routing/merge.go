@@ -22,6 +22,7 @@ type Result struct {
 	IsViewerMissing bool
 	IsViewerFound   bool
 	IsTooLarge      bool // The hits, or those of one reply, exceed api.MaxAnswerBytes. The read has failed.
+	IsApproximate   bool // Better hits may be absent. Only a read with a similarity can set it.
 	IsFromTopTier   bool // The top tier proved every shard.
 	IsRefused       bool // The region has no capacity for the read's calls. No other field is valid.
 	// DiscardedCalls counts the calls of a replaced fallback, and those that a relay made for an unused hedge. They were hedges in effect.
@@ -149,7 +150,7 @@ func (g *Gather) Finish(now time.Time) *Result {
 		g.dropShards(g.selectDroppedShards())
 	}
 	result := &g.result
-	result.Missing = g.Shards.Subtract(g.merged)
+	result.Missing, result.IsApproximate = g.Shards.Subtract(g.merged), g.isApproximate()
 	result.IsViewerMissing = g.HasViewer && result.Missing.Contains(g.ViewerShard)
 	if !g.tier.merged.IsEmpty() {
 		result.Stale, result.MaxLag, result.IsFromTopTier = g.tier.stale.Intersect(g.tier.merged), g.tier.maxLag, g.tier.merged == g.Shards

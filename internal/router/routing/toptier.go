@@ -18,6 +18,8 @@ type TopTier interface {
 	SearchShards(shards shard.Set, lists []query.KeyList, limit int) (query.Hits, stream.Coverage)
 	// FindUnproven returns those of the searched shards that may have further hits of a group of sources before last, which is nil for a short page.
 	FindUnproven(shards shard.Set, group int, last *query.Hit) shard.Set
+	// HasEstimatedTails reports whether, since the last search, FindUnproven has left out a shard by an estimate instead of a proof.
+	HasEstimatedTails() bool
 	// RecordOutcome reports whether the searched shards needed no call.
 	RecordOutcome(isProven bool)
 }

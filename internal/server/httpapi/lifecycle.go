@@ -24,15 +24,21 @@ func (s *Server) admitDeletedRead(e exchange, includesDeleted bool) *api.Error {
 
 // describeEntityRead applies the URL parameters "fields" and "include_deleted", and the collection's retention.
 func (s *Server) describeEntityRead(e exchange, collection *schema.Collection, id []byte) (read query.EntityRead, err *api.Error) {
-	read = query.EntityRead{Collection: collection.ID, ClearedVersion: collection.ClearedVersion, ID: id, HasCutoff: collection.Retention != nil}
-	if read.HasCutoff {
-		read.Cutoff = s.computeCutoff(collection.Retention)
-	}
+	read = s.newEntityRead(collection, id)
 	read.IncludesDeleted, err = e.readBooleanParameter("include_deleted")
 	if err == nil && e.QueryArgs().Has("fields") {
 		err = request.SelectEntityFields(&read, collection, e.QueryArgs().Peek("fields"))
 	}
 	return read, cmp.Or(err, s.admitDeletedRead(e, read.IncludesDeleted))
+}
+
+// newEntityRead returns the read of all fields of a visible entity.
+func (s *Server) newEntityRead(collection *schema.Collection, id []byte) query.EntityRead {
+	read := query.EntityRead{Collection: collection.ID, ClearedVersion: collection.ClearedVersion, ID: id, HasCutoff: collection.Retention != nil}
+	if read.HasCutoff {
+		read.Cutoff = s.computeCutoff(collection.Retention)
+	}
+	return read
 }
 
 // readBooleanParameter returns false if the query string lacks the key name.

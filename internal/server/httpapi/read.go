@@ -69,6 +69,11 @@ func (s *Server) beginQuery(e exchange, run *queryRun) *api.Error {
 	retention := e.state.Catalog.Collection(query.Plan.Collection).Retention
 	s.hideExpired(&query.Plan, retention)
 	query.RetentionChangedAt = retention.GetChangedAt()
+	if len(query.TargetID) > 0 {
+		if err := s.readTarget(e, query, caller); err != nil {
+			return err
+		}
+	}
 	run.releaseBulk, err = s.Router.AdmitBulkQuery(query, caller)
 	if err == nil {
 		run.query, run.answer, run.shardCount = query, s.Router.BeginQuery(query, caller), len(e.state.Map.Shards)
@@ -104,6 +109,8 @@ func (run *queryRun) writeAnswer(e exchange) (err *api.Error) {
 	if answer.IsViewerMissing && query.ViewerRequired {
 		err = api.Errorf(api.CodeShardMissing, "shard %d, which holds the required viewer %q, is missing",
 			shard.ForEntity(query.Viewer.ID, run.shardCount), query.Viewer.ID)
+	} else if answer.IsTargetMissing() {
+		err = newMissingTargetError(query, run.shardCount)
 	}
 	body := beginObject(e.RequestCtx, err)
 	if err == nil {
@@ -114,6 +121,9 @@ func (run *queryRun) writeAnswer(e exchange) (err *api.Error) {
 	}
 	if err == nil && len(query.Viewer.ID) > 0 {
 		body = append(strconv.AppendBool(append(body, `"viewer_found":`...), answer.IsViewerFound), ',')
+	}
+	if err == nil && query.Plan.Similarity.IsSet() {
+		body = appendSimilarityMembers(body, answer)
 	}
 	if query.Explain {
 		body = append(appendJSON(append(body, `"explain":`...), answer.TraceCalls()), ',')

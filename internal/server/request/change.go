@@ -95,6 +95,8 @@ func (p *WriteParser) appendRegister(buffer []byte, value jsontree.Value, collec
 			}
 		}
 		return buffer
+	case schema.TypeVector:
+		return p.appendVector(append(buffer, byte(fieldType)), value, &collection.Fields[field])
 	case schema.TypeNumber:
 		return append(buffer, schema.NumberValue(p.readNumber(value))...)
 	case schema.TypeBoolean:

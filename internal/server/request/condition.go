@@ -2,6 +2,7 @@ package request
 
 import (
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/feeddb/feeddb/api"
@@ -63,7 +64,7 @@ func (p *QueryParser) readSource(value jsontree.Value) (source query.Source) {
 
 func (p *QueryParser) readListCondition(operator query.Operator, name, list jsontree.Value) query.Condition {
 	field, fieldType := p.readField(name, p.collection)
-	if fieldType.HasSetRecord() || fieldType == schema.TypeText || fieldType == schema.TypeJSON {
+	if fieldType.HasSetRecord() || slices.Contains([]schema.Type{schema.TypeText, schema.TypeJSON, schema.TypeVector}, fieldType) {
 		p.rejectf(api.CodeInvalidValue, name, "a list of values cannot test a %s field", fieldType)
 	}
 	if p.collection.Fields[field].IsDecayed() {

@@ -31,6 +31,10 @@ type Query struct {
 	RetentionChangedAt int64
 	Rerank             rerank.Request
 	ExploredPositions  []int // Ascending.
+	// TargetID is the "to_id" of a similarity, or empty. The caller reads that item, and sets the target and the staleness of its replica.
+	TargetID      []byte
+	IsTargetStale bool
+	TargetLag     time.Duration
 }
 
 // HasPageSteps reports whether the query has a rerank or explored positions.
@@ -52,6 +56,7 @@ type QueryParser struct {
 	returnedKeys     query.KeyList // The content of the cursor, in the order of its pages.
 	keyLists         []byte        // Backs every query.KeyList of the plan.
 	weightEntries    []weights.Entry[float64]
+	target           []byte // Backs the target of the plan's similarity.
 	catalog          *schema.Catalog
 }
 
@@ -60,12 +65,12 @@ func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int
 	p.hasher = shard.Hasher{Secret: catalog.Secret, ShardCount: shardCount}
 	p.catalog = catalog
 	var collection, includeDeleted, profile, limit, deadline, viewer, sources, filters, exclude, text, ids, stale, fields, pageAfter, cursor, explain jsontree.Value
-	var boostMode, diversity, reranking, explore jsontree.Value
+	var boostMode, diversity, reranking, explore, similarity jsontree.Value
 	if !p.parseBody(body) || !p.bindObject(p.root,
 		required("collection", &collection), optional("rank_profile", &profile), optional("limit", &limit), optional("include_deleted", &includeDeleted),
 		optional("deadline_ms", &deadline), optional("viewer", &viewer), optional("sources", &sources),
 		optional("filters", &filters), optional("exclude", &exclude), optional("text", &text), optional("ids", &ids),
-		optional("boost_mode", &boostMode), optional("diversity", &diversity), optional("rerank", &reranking), optional("explore", &explore),
+		optional("boost_mode", &boostMode), optional("diversity", &diversity), optional("rerank", &reranking), optional("explore", &explore), optional("similarity", &similarity),
 		optional("stale", &stale), optional("fields", &fields), optional("page_after", &pageAfter), optional("cursor", &cursor), optional("explain", &explain)) {
 		return nil, p.err
 	}
@@ -110,6 +115,7 @@ func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int
 	p.readFields(fields)
 	p.readPageAfter(pageAfter)
 	p.readCursor(cursor)
+	p.readSimilarity(similarity)
 	p.readRerank(reranking, pageAfter)
 	if p.err != nil {
 		return nil, p.err
@@ -258,7 +264,7 @@ func (p *QueryParser) readFields(list jsontree.Value) {
 	plan := &p.query.Plan
 	if !p.hasElements(list, schema.MaxFields) {
 		for index := range p.collection.Fields {
-			if !p.collection.Fields[index].Type.HasSetRecord() {
+			if fieldType := p.collection.Fields[index].Type; !fieldType.HasSetRecord() && fieldType != schema.TypeVector {
 				plan.Fields = append(plan.Fields, schema.FieldID(index))
 			}
 		}

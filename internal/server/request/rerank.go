@@ -94,6 +94,8 @@ func (p *QueryParser) bindVariable(variable expression.Variable, source, paramet
 	case variable.IsField:
 	case variable.Name == scoreInput:
 		return rerank.Input{Kind: rerank.InputScore}
+	case variable.Name == similarityInput && p.query.Plan.Similarity.IsSet():
+		return rerank.Input{Kind: rerank.InputSimilarity}
 	case variable.Name == similarityInput:
 		p.failf(api.CodeInvalidValue, source, `reads "similarity", which is reserved for a query with the key "similarity"; field("similarity") reads a field of that name`)
 	case parameter.IsPresent():

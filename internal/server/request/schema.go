@@ -37,9 +37,13 @@ func ParseSchema(body []byte) (api.Schema, *api.Error) {
 }
 
 func (r *reader) readFieldDefinition(value jsontree.Value) api.Field {
-	var fieldType, ttl, halfLife jsontree.Value
-	r.bindObject(value, required("type", &fieldType), optional("ttl", &ttl), optional("half_life", &halfLife))
-	return api.Field{Type: r.readOptionalString(fieldType), TTL: r.readOptionalString(ttl), HalfLife: r.readOptionalString(halfLife)}
+	var fieldType, ttl, halfLife, dimensions jsontree.Value
+	r.bindObject(value, required("type", &fieldType), optional("ttl", &ttl), optional("half_life", &halfLife), optional("dimensions", &dimensions))
+	field := api.Field{Type: r.readOptionalString(fieldType), TTL: r.readOptionalString(ttl), HalfLife: r.readOptionalString(halfLife)}
+	if dimensions.IsPresent() {
+		field.Dimensions = int(r.readInteger(dimensions, 1, api.MaxDimensions))
+	}
+	return field
 }
 
 func (r *reader) readProfileDefinition(value jsontree.Value) api.RankProfile {

@@ -52,6 +52,8 @@ class Answer:
     viewer_found: bool | None = None
     next_cursor: str | None = None
     request_id: str | None = None  # The response's X-Request-Id, which the slow query log has too.
+    approximate: bool | None = None  # With a similarity: False only if no better hit exists.
+    similarity_used: bool | None = None  # With a similarity: False if the viewer has no vector or is missing.
 
 
 @dataclass(frozen=True, slots=True)
@@ -93,6 +95,8 @@ def parse_answer(body: dict[str, Any], request_id: str | None) -> Answer:
         body.get("viewer_found"),
         body.get("next_cursor"),
         request_id,
+        approximate=body.get("approximate"),
+        similarity_used=body.get("similarity_used"),
     )
 
 

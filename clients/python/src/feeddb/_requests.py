@@ -3,7 +3,7 @@
 import json
 from collections.abc import Mapping, Sequence
 from datetime import datetime
-from typing import Literal, NotRequired, Required, TypedDict
+from typing import Literal, NotRequired, Protocol, Required, TypedDict, runtime_checkable
 
 Operand = str | int | float | bool | datetime
 Visibility = Literal["immediate", "eventual"]
@@ -13,8 +13,21 @@ class Field(TypedDict, total=False):
     """One field of a collection. Only a set has a ttl. A half_life makes a counter decay, and weights need one."""
 
     type: Required[
-        Literal["counter", "set", "weights", "keyword", "keywords", "text", "number", "boolean", "timestamp", "json"]
+        Literal[
+            "counter",
+            "set",
+            "weights",
+            "keyword",
+            "keywords",
+            "text",
+            "number",
+            "boolean",
+            "timestamp",
+            "json",
+            "vector",
+        ]
     ]
+    dimensions: int  # A vector requires it.
     ttl: str
     half_life: str
 
@@ -167,6 +180,25 @@ class Explore(TypedDict):
     positions: list[int]
 
 
+@runtime_checkable
+class SupportsToList(Protocol):
+    """An array of NumPy, PyTorch or the module array. It is sent as a list."""
+
+    def tolist(self) -> object:
+        """Return the elements as Python numbers."""
+
+
+class Similarity(TypedDict, total=False):
+    """Adds weight * cosine to each score. It has one of to, to_viewer and to_id. Items without a vector never match."""
+
+    field: Required[str]
+    weight: Required[float]
+    to: Sequence[float] | SupportsToList | str  # A string is the base64 of little-endian float32.
+    to_viewer: str
+    to_id: str
+    exact: bool
+
+
 class Exclude(TypedDict, total=False):
     """Ids to leave out, given directly or as sets of the viewer."""
 
@@ -193,6 +225,7 @@ class Query(TypedDict, total=False):
     diversity: Diversity | list[Diversity]
     rerank: Rerank
     explore: Explore
+    similarity: Similarity
     filters: list[Filter]
     text: str
     ids: list[str]
@@ -217,6 +250,8 @@ def _convert_value(value: object) -> object:
         return require_time_zone(value).isoformat()
     if isinstance(value, Mapping):
         return dict(value)
+    if isinstance(value, SupportsToList):
+        return value.tolist()
     raise TypeError(f"value {value!r} of type {type(value).__name__} cannot be encoded as JSON")
 
 

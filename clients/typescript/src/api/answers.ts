@@ -28,6 +28,10 @@ export interface QueryResponse<F = Fields> extends Coverage {
   /** True if the query ran with empty lists because the viewer's shard is missing. */
   viewer_missing: boolean;
   viewer_found?: boolean;
+  /** Present with a similarity. False only if no better hit exists. */
+  approximate?: boolean;
+  /** Present with a similarity. False if the viewer has no vector or is missing. */
+  similarity_used?: boolean;
   next_cursor?: string;
   took_ms: number;
   explain?: CallTrace[];

@@ -14,6 +14,7 @@ export interface QueryRequest {
   diversity?: Diversity | readonly Diversity[];
   rerank?: Rerank;
   explore?: Explore;
+  similarity?: Similarity;
   filters?: readonly Filter[];
   text?: string;
   ids?: readonly string[];
@@ -23,7 +24,7 @@ export interface QueryRequest {
   cursor?: string;
   /** With "exclude", stale shards contribute nothing and are listed as missing. */
   stale?: "include" | "exclude";
-  /** The fields of each hit. The default is every field that is not a set. */
+  /** The fields of each hit. The default is every field but sets, weights and vectors. */
   fields?: readonly string[];
   /** Needs the write token. */
   include_deleted?: boolean;
@@ -87,6 +88,22 @@ export interface Rerank {
 export interface Explore {
   filters?: readonly Filter[];
   positions: readonly number[];
+}
+
+/** Numbers, or the base64 of little-endian float32. Array.from converts a Float32Array. */
+export type Vector = readonly number[] | string;
+
+/** Adds weight * cosine to each score. It has one of to, to_viewer and to_id. Items without a vector in field never match. */
+export interface Similarity {
+  field: string;
+  weight: number;
+  to?: Vector;
+  /** A vector field of the viewer. If the viewer has none, every cosine is 0. */
+  to_viewer?: string;
+  /** The item whose vector is used. It is left out of the hits. */
+  to_id?: string;
+  /** Searches until the page is proven. The shards that the deadline cuts off are missing. */
+  exact?: boolean;
 }
 
 /** Ids to leave out, given directly or as sets of the viewer. */

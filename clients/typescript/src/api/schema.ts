@@ -14,7 +14,9 @@ export interface Schema {
 }
 
 export interface Field {
-  type: "counter" | "set" | "weights" | "keyword" | "keywords" | "text" | "number" | "boolean" | "timestamp" | "json";
+  type: "counter" | "set" | "weights" | "keyword" | "keywords" | "text" | "number" | "boolean" | "timestamp" | "json" | "vector";
+  /** A vector field requires it. */
+  dimensions?: number;
   /** The lifetime of a set's elements. */
   ttl?: string;
   /** Makes a counter decay. A weights field requires it. */

@@ -1,0 +1,48 @@
+package router
+
+import (
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/router/routing"
+)
+
+// HasTarget reports whether the scores of a query with a similarity include cosines. Those of a viewer without a vector do not.
+func (a *Answer) HasTarget() bool {
+	scope := query.Scope{}
+	if !a.IsViewerMissing {
+		scope.ViewerLists = a.gather.ViewerLists()
+	}
+	return scope.ResolveTarget(&a.query.Plan.Similarity) != nil
+}
+
+// IsTargetMissing reports whether the answer lacks the shard of the item whose vector its scores depend on.
+func (a *Answer) IsTargetMissing() bool {
+	return len(a.query.TargetID) > 0 && a.Missing.Contains(shard.ForEntity(a.query.TargetID, a.gather.ShardCount))
+}
+
+// addTargetCoverage follows the read. Its coverage must also hold for the replica that the target came from.
+func (a *Answer) addTargetCoverage() {
+	if a.IsRefused || a.IsTargetMissing() {
+		return
+	}
+	a.MaxLag = max(a.MaxLag, a.query.TargetLag)
+	if a.query.IsTargetStale {
+		a.Stale.Add(shard.ForEntity(a.query.TargetID, a.gather.ShardCount))
+		a.Reasons |= routing.ReasonReplicationLag
+	}
+}
+
+// retryExactly starts the read again if caps have left its page short, and it is not proven. A short page tells a client that nothing follows.
+func (a *Answer) retryExactly() (isRestarted bool) {
+	similarity := &a.query.Plan.Similarity
+	if !similarity.IsSet() || similarity.IsExact || a.Refusal != nil {
+		return false
+	}
+	if !a.gather.IsShortAndApproximate() {
+		return false
+	}
+	profile := a.rankedPlan.Profile
+	similarity.IsExact = true
+	a.beginProfile(&a.read, &profile)
+	return true
+}
