@@ -130,7 +130,7 @@ func checkSimilarity(t tester) {
 		for _, east := range []string{`"similarity": {"field": "embedding", "weight": 10, "to": [2, 0], "exact": true}`, formatViewer("east")} {
 			expectScores(east, "east4=14 east1=11 north5=5 west7=-3", true)
 			expectScores(east+`, "ids": ["west7", "none6"]`, "west7=-3", true)
-			expectScores(east+`, "page_after": {"score": 12, "id": ""}, "limit": 2`, "east1=11 north5=5", true)
+			expectScores(east+`, "page_after": {"score": 12, "id": "a"}, "limit": 2`, "east1=11 north5=5", true)
 			expectScores(east+`, "sources": [{"field": "creator", "in": ["ada"], "boost": 9}, {}]`, "east1=20 east4=14 west7=6 north5=5", true)
 			expectScores(east+`, "limit": 3, "rerank": {"candidates": 4, "expression": "score - 20 * similarity"}`, "west7=17 north5=5 east4=-6", true)
 			expectScores(east+`, "limit": 2, "explore": {"filters": [{"field": "creator", "in": ["new"]}], "positions": [0]}`, "none6=6 east4=14", true)

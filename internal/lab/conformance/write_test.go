@@ -41,7 +41,7 @@ func checkInvalidSchemas(t tester) {
 	for _, input := range []invalidInput{
 		{`{"fields": `, api.CodeInvalidJSON, ""},
 		{`{}`, api.CodeMissingKey, "fields"},
-		{`{"fields": {"a": {"type": "vector"}}}`, api.CodeInvalidSchema, "type vector"},
+		{`{"fields": {"a": {"type": "tensor"}}}`, api.CodeInvalidSchema, "type vector"},
 		{`{"fields": {"a": {"type": "text", "stemming": true}}}`, api.CodeUnknownField, "stemming"},
 		{`{"fields": {"a": {"type": "text", "ttl": "1h"}}}`, api.CodeInvalidSchema, "ttl 1h"},
 		{`{"fields": {"a": {"type": "set", "ttl": "soon"}}}`, api.CodeInvalidSchema, "ttl soon"},
