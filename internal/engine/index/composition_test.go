@@ -163,7 +163,7 @@ func TestComposedSearchEqualsBruteForce(t *testing.T) {
 				if round == 40 {
 					g.changeSchema()
 				}
-				hitCount += g.checkRandomComposedQuery()
+				hitCount += g.checkComposedPages(g.drawComposedQuery())
 			}
 			if hitCount < 500 {
 				t.Errorf("the queries had %d hits, expected at least 500", hitCount)
@@ -172,9 +172,8 @@ func TestComposedSearchEqualsBruteForce(t *testing.T) {
 	}
 }
 
-// checkRandomComposedQuery checks a query without a head, and then its next page with a head that writes have outdated.
-func (g *generator) checkRandomComposedQuery() (hitCount int) {
-	drawn, scope := g.drawComposedQuery()
+// checkComposedPages checks a query without a head, and then its next page with a head that writes have outdated.
+func (g *generator) checkComposedPages(drawn *query.Plan, scope *query.Scope) (hitCount int) {
 	plan := new(query.Plan)
 	if err := plan.Decode(drawn.AppendTo(nil)); err != nil {
 		g.Fatal(err)

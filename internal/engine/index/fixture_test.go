@@ -25,7 +25,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, definition api.Schema, options Options) *fixture {
-	f := &fixture{TB: t, catalog: &schema.Catalog{}, model: model{shardCount: options.ShardCount, entities: map[string][]schema.Value{}}}
+	f := &fixture{TB: t, catalog: &schema.Catalog{OpFormat: 4}, model: model{shardCount: options.ShardCount, entities: map[string][]schema.Value{}}}
 	f.evolveCatalog(definition)
 	options.ScratchDirectory, options.Secret = t.TempDir(), testSecret
 	var err error

@@ -138,8 +138,9 @@ func (m *model) listMatches(plan *query.Plan, scope *query.Scope) (matches []mat
 			continue
 		}
 		source, boost := m.findSource(plan, scope, values)
-		hit := query.Hit{ID: []byte(id), Score: m.computeBaseScore(&plan.Profile, values) + boost}
-		if source == nil || (scope.HasMinScore && hit.Score < scope.MinScore) ||
+		bonus, hasVector := m.computeBonus(plan, scope, values)
+		hit := query.Hit{ID: []byte(id), Score: m.computeBaseScore(&plan.Profile, values) + boost + bonus}
+		if source == nil || !hasVector || (scope.HasMinScore && hit.Score < scope.MinScore) ||
 			(source.Group < len(scope.GroupMinScores) && hit.Score < scope.GroupMinScores[source.Group]) ||
 			(plan.PageAfter != nil && hit.Compare(&query.Hit{Score: plan.PageAfter.Score, ID: plan.PageAfter.ID}) <= 0) {
 			continue

@@ -105,6 +105,8 @@ func (g *generator) drawValue(field schema.Field) schema.Value {
 		return schema.KeywordsValue(strings.Fields(g.drawText(g.IntN(4)+20*(g.IntN(200)/199), 1))...)
 	case schema.TypeText:
 		return schema.StringValue(field.Type, g.drawText(g.IntN(14)+400*(g.IntN(300)/299), 8))
+	case schema.TypeVector:
+		return g.drawVector(field.Dimensions)
 	case schema.TypeJSON:
 		return schema.StringValue(field.Type, fmt.Sprintf(`{"w1":[%d]}`, g.IntN(10)))
 	}

@@ -66,7 +66,7 @@ func TestEvolveRefusesInvalidDefinitions(t *testing.T) {
 		{`{"fields": {"views": {"type": "counter"}}}`, nil, api.CodeSchemaConflict, "created_at"},
 		{`{"fields": {"views": {"type": "number"}}}`, nil, api.CodeSchemaConflict, "views"},
 		{`{"fields": {"seen": {"type": "set", "ttl": "1h"}}}`, nil, api.CodeSchemaConflict, "168h"},
-		{`{"fields": {"a": {"type": "vector"}}}`, nil, api.CodeInvalidSchema, "vector"},
+		{`{"fields": {"a": {"type": "tensor"}}}`, nil, api.CodeInvalidSchema, "tensor"},
 		{`{"fields": {"a\"b": {"type": "text"}}}`, nil, api.CodeInvalidSchema, "field name"},
 		{`{"fields": {"a": {"type": "text", "ttl": "1h"}}}`, nil, api.CodeInvalidSchema, "only a set"},
 		{`{"fields": {` + videoFields + `}, "rank_profiles": {"p": {"weights": {"seen": 1}}}}`, nil, api.CodeInvalidSchema, "seen"},
