@@ -43,7 +43,7 @@ type Field struct {
 	// HalfLife, such as "1h", makes a counter decay, and is required for weights. It cannot be changed later.
 	HalfLife string `json:"half_life,omitempty"`
 	// Dimensions, from 1 to MaxDimensions, is required for a vector. It cannot be changed later.
-	Dimensions int `json:"dimensions,omitempty"`
+	Dimensions int `json:"dimensions,omitzero"`
 }
 
 // RankProfile defines the base score
