@@ -27,6 +27,7 @@ type pendingOp struct {
 
 	isAcknowledged bool
 	mayBeLogged    bool
+	isDeferred     bool            // A Writer continues its attempts apart from the other ops of its batch.
 	expiry         time.Time       // The latest among the attempts with the outcome unknown.
 	entityState    api.EntityState // Empty unless a response listed the op as hidden.
 	// failure is the result of the last attempt that failed. A permanent one ends the op's attempts.

@@ -154,15 +154,18 @@ func (c *Client) deliverOps(ctx context.Context, pending []pendingOp, visibility
 	return result, failures
 }
 
-type invalidOpPolicy bool
+// deliveryPolicy says what some failed ops of a batch do to the others.
+type deliveryPolicy int
 
 const (
-	abortOnInvalidOp invalidOpPolicy = false
-	skipInvalidOps   invalidOpPolicy = true
+	abortOnInvalidOp deliveryPolicy = iota
+	skipInvalidOps
+	// deferUnavailableOps is skipInvalidOps, but sets isDeferred instead of resending ops whose shards are unavailable.
+	deferUnavailableOps
 )
 
 // deliverBatch sends batch until no op needs another attempt, and reports whether it got that far.
-func (c *Client) deliverBatch(ctx context.Context, batch []pendingOp, visibility api.Visibility, policy invalidOpPolicy) bool {
+func (c *Client) deliverBatch(ctx context.Context, batch []pendingOp, visibility api.Visibility, policy deliveryPolicy) bool {
 	defer c.recordAbandonedOps(batch)
 	deadline := time.Now().Add(c.options.RetryTimeout)
 	ops := listUnfinishedOps(batch)
@@ -202,6 +205,12 @@ func (c *Client) deliverBatch(ctx context.Context, batch []pendingOp, visibility
 		if len(ops) == 0 || timeLeft <= 0 && !hasUntriedRouter {
 			return len(ops) == 0
 		}
+		if policy == deferUnavailableOps && incoming.isRegionFailure {
+			for _, op := range ops {
+				op.isDeferred = true
+			}
+			return false
+		}
 		sleepUnlessDone(ctx, min(incoming.retryAfter+rand.N(backoff), timeLeft))
 	}
 	for _, op := range ops {
@@ -213,7 +222,7 @@ func (c *Client) deliverBatch(ctx context.Context, batch []pendingOp, visibility
 // recordAbandonedOps orders later writes after the ops of batch that may still take effect.
 func (c *Client) recordAbandonedOps(batch []pendingOp) {
 	for index := range batch {
-		if op := &batch[index]; !op.isAcknowledged {
+		if op := &batch[index]; !op.isAcknowledged && !op.isDeferred {
 			c.order.recordAbandonedAttempt(op.expiry)
 		}
 	}

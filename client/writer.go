@@ -18,7 +18,7 @@ var ErrWriterClosed = errors.New("the writer is closed")
 type WriterOptions struct {
 	// BatchSize is the most ops in one request. The default is 1,000 and the maximum 5,000.
 	BatchSize int
-	// Concurrency is the most requests in flight. The default is 4.
+	// Concurrency is the most requests in flight, apart from resends to unavailable shards. The default is 4.
 	Concurrency int
 	// Visibility is sent unless it is empty.
 	Visibility api.Visibility
@@ -27,11 +27,10 @@ type WriterOptions struct {
 // Writer batches ops and sends them in the background, with the resends of Client.Write.
 // An invalid op fails alone. It is safe for concurrent use.
 //
-// Entities are hashed to partitions, and each partition has one request in flight, so ops on one
-// entity keep their order. There is no timer: a batch is what accumulated during the previous request.
+// Entities are hashed to partitions, and ops on one entity keep their order. There is no timer: a batch is what
+// accumulated during the previous request. Ops whose shard is unavailable are resent apart, so that the others continue.
 type Writer struct {
 	client     *Client
-	batchSize  int
 	visibility api.Visibility
 	seed       maphash.Seed
 	partitions []*partition
@@ -41,27 +40,16 @@ type Writer struct {
 
 type resultCallback = func(api.EntityState, error)
 
-// partition holds the next batch of some entities. Invariant: completedCount <= addedCount.
-type partition struct {
-	mutex          sync.Mutex
-	changed        sync.Cond
-	ops            []pendingOp
-	callbacks      []resultCallback // Parallel to ops, and nil for an op of Add.
-	byteCount      int
-	addedCount     uint64
-	completedCount uint64
-	isClosed       bool
-}
-
 // NewWriter returns a Writer, which the caller must close. Once ctx is done, all its ops fail.
 func (c *Client) NewWriter(ctx context.Context, options WriterOptions) *Writer {
-	writer := &Writer{client: c, batchSize: min(cmp.Or(max(options.BatchSize, 0), 1000), maxBatchOps), visibility: options.Visibility, seed: maphash.MakeSeed()}
+	batchSize := min(cmp.Or(max(options.BatchSize, 0), 1000), maxBatchOps)
+	writer := &Writer{client: c, visibility: options.Visibility, seed: maphash.MakeSeed()}
 	writer.failures.unacknowledged = map[opIdentity]bool{}
 	for range cmp.Or(max(options.Concurrency, 0), 4) {
-		queue := &partition{}
-		queue.changed.L = &queue.mutex
-		writer.partitions = append(writer.partitions, queue)
-		writer.senders.Go(func() { writer.sendBatches(ctx, queue) })
+		added := newPartition(batchSize)
+		writer.partitions = append(writer.partitions, added)
+		writer.senders.Go(func() { writer.sendNewOps(ctx, added) })
+		writer.senders.Go(func() { writer.sendDeferredOps(ctx, added) })
 	}
 	return writer
 }
@@ -94,37 +82,22 @@ func (w *Writer) AddGroupFunc(ops []api.Op, done func(api.EntityState, error)) e
 	if err != nil {
 		return err
 	}
-	byteCount := 0
-	for index := range pending {
-		byteCount += len(pending[index].encoded)
-	}
 	if done == nil {
 		w.failures.recordAdd()
 	} else if len(ops) > 1 {
 		done = joinResults(len(ops), done)
 	}
-	queue := w.partitions[maphash.String(w.seed, ops[0].ID)%uint64(len(w.partitions))]
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	for len(queue.ops) > 0 && (len(queue.ops)+len(ops) > w.batchSize || queue.byteCount+byteCount > maxBatchBytes) {
-		queue.changed.Wait()
-	}
-	if queue.isClosed {
+	queue := w.partitions[maphash.String(w.seed, ops[0].ID)%uint64(len(w.partitions))].newOps
+	if !queue.addBatch(opBatch{pending, slices.Repeat([]resultCallback{done}, len(pending))}) {
 		for index := range pending {
 			pending[index].settleEvent()
 		}
 		return ErrWriterClosed
 	}
-	for _, op := range pending {
-		queue.ops, queue.callbacks = append(queue.ops, op), append(queue.callbacks, done)
-	}
-	queue.byteCount += byteCount
-	queue.addedCount += uint64(len(ops))
-	queue.changed.Broadcast()
 	return nil
 }
 
-// joinResults returns a callback whose last of opCount calls runs done. The callbacks of one partition run on one goroutine.
+// joinResults returns a callback whose last of opCount calls runs done. The callbacks of one entity never overlap.
 func joinResults(opCount int, done resultCallback) resultCallback {
 	var firstError error
 	return func(state api.EntityState, err error) {
@@ -142,32 +115,45 @@ func joinResults(opCount int, done resultCallback) resultCallback {
 func (w *Writer) Flush() error { return w.failures.reportAfter(w.waitForAddedOps) }
 
 func (w *Writer) waitForAddedOps() {
-	for _, queue := range w.partitions {
-		queue.mutex.Lock()
-		for target := queue.addedCount; queue.completedCount < target; {
-			queue.changed.Wait()
-		}
-		queue.mutex.Unlock()
+	for _, partition := range w.partitions {
+		partition.newOps.waitForAddedOps()
+		partition.deferredOps.waitForAddedOps()
 	}
 }
 
 // Close refuses further ops, waits for the queued ones, and returns the error that Flush would.
 func (w *Writer) Close() error {
-	for _, queue := range w.partitions {
-		queue.mutex.Lock()
-		queue.isClosed = true
-		queue.changed.Broadcast()
-		queue.mutex.Unlock()
+	for _, partition := range w.partitions {
+		partition.newOps.close()
 	}
 	return w.failures.reportAfter(w.senders.Wait)
 }
 
-func (w *Writer) sendBatches(ctx context.Context, queue *partition) {
-	for batch, callbacks := queue.takeBatch(0); len(batch) > 0; batch, callbacks = queue.takeBatch(len(batch)) {
-		w.client.deliverBatch(ctx, batch, w.visibility, skipInvalidOps)
-		for index, done := range callbacks {
-			w.reportResult(&batch[index], done)
+func (w *Writer) sendNewOps(ctx context.Context, partition *partition) {
+	defer partition.deferredOps.close()
+	for taken := range partition.newOps.takeBatches {
+		batch := partition.deferBlockedOps(taken)
+		if len(batch.ops) == 0 {
+			continue
 		}
+		w.client.deliverBatch(ctx, batch.ops, w.visibility, deferUnavailableOps)
+		unavailable, finished := batch.split(func(op *pendingOp) bool { return op.isDeferred })
+		w.reportResults(finished)
+		partition.deferOps(unavailable)
+	}
+}
+
+func (w *Writer) sendDeferredOps(ctx context.Context, partition *partition) {
+	for batch := range partition.deferredOps.takeBatches {
+		w.client.deliverBatch(ctx, batch.ops, w.visibility, skipInvalidOps)
+		w.reportResults(batch)
+		partition.releaseEntities(batch)
+	}
+}
+
+func (w *Writer) reportResults(batch opBatch) {
+	for index, done := range batch.callbacks {
+		w.reportResult(&batch.ops[index], done)
 	}
 }
 
@@ -187,20 +173,4 @@ func (w *Writer) reportResult(op *pendingOp, done resultCallback) {
 		}
 		w.failures.recordFailure(op)
 	}
-}
-
-// takeBatch records that the previous batch is complete and waits for the next.
-// The result is empty once the partition is closed and drained.
-func (p *partition) takeBatch(previousOpCount int) ([]pendingOp, []resultCallback) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.completedCount += uint64(previousOpCount)
-	p.changed.Broadcast()
-	for len(p.ops) == 0 && !p.isClosed {
-		p.changed.Wait()
-	}
-	ops, callbacks := p.ops, p.callbacks
-	p.ops, p.callbacks, p.byteCount = make([]pendingOp, 0, len(ops)), make([]resultCallback, 0, len(ops)), 0
-	p.changed.Broadcast()
-	return ops, callbacks
 }

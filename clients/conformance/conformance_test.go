@@ -38,6 +38,7 @@ var cases = []struct {
 	{"credentials", checkCredentials},
 	{"visibility", checkVisibility},
 	{"writer", checkWriter},
+	{"writer_with_an_unavailable_shard", checkWriterWithUnavailableShard},
 	{"batch_after_lost_responses", checkBatchAfterLostResponses},
 	{"batch_of_another_client", checkBatchOfAnotherClient},
 	{"repeated_call", checkRepeatedCall},

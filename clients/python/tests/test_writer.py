@@ -11,7 +11,7 @@ VIEW: feeddb.Op = {"collection": "videos", "id": "v1", "increment": {"views": 1}
 INVALID_OP: feeddb.Op = {"collection": "absent", "id": "v1"}
 
 
-def acknowledge_valid_ops(ops: list[PendingOp]) -> None:
+def acknowledge_valid_ops(ops: list[PendingOp], policy: str) -> None:
     for pending in ops:
         pending.is_acknowledged = b"absent" not in pending.encoded
 
@@ -31,9 +31,9 @@ class WriterTest(unittest.TestCase):
     def test_ops_of_each_thread_are_sent_once_in_order_and_within_the_batch_size(self) -> None:
         requests: list[list[bytes]] = []
 
-        def deliver(ops: list[PendingOp]) -> None:
+        def deliver(ops: list[PendingOp], policy: str) -> None:
             requests.append([pending.encoded for pending in ops])
-            acknowledge_valid_ops(ops)
+            acknowledge_valid_ops(ops, policy)
 
         def write_ops(entity_id: str) -> None:
             for number in range(500):
@@ -49,7 +49,7 @@ class WriterTest(unittest.TestCase):
     def test_unexpected_error_fails_the_futures_of_its_request(self) -> None:
         may_fail = threading.Event()
 
-        def deliver(_: list[PendingOp]) -> None:
+        def deliver(_: list[PendingOp], policy: str) -> None:
             may_fail.wait()
             raise KeyError("injected")
 

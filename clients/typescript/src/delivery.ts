@@ -7,8 +7,11 @@ import type { Response } from "./response.js";
 import type { Router } from "./routers.js";
 import { PROBE_PATH, type Request, type Transport } from "./transport.js";
 
-/** What an invalid op does to the other ops of its request. */
-type InvalidOpPolicy = "abort" | "skip";
+/**
+ * What some failed ops of a request do to the others. An invalid op aborts them, or is skipped.
+ * "defer" skips too, but sets isDeferred instead of resending ops whose shards are unavailable.
+ */
+export type DeliveryPolicy = "abort" | "skip" | "defer";
 
 /** Sends and resends the ops of one client. */
 export class Delivery {
@@ -43,17 +46,17 @@ export class Delivery {
   }
 
   /** Resends ops, which fit one request, until none needs another attempt or the retry timeout has passed. */
-  async deliverRequest(ops: readonly PendingOp[], options: WriteOptions, policy: InvalidOpPolicy): Promise<void> {
+  async deliverRequest(ops: readonly PendingOp[], options: WriteOptions, policy: DeliveryPolicy): Promise<void> {
     try {
       await this.#resendOps(ops, options, policy);
     } finally {
       for (const op of ops) {
-        if (!op.isAcknowledged && op.mayBeLogged) this.order.recordAbandonedAttempt(op.expiryMs);
+        if (!op.isAcknowledged && !op.isDeferred && op.mayBeLogged) this.order.recordAbandonedAttempt(op.expiryMs);
       }
     }
   }
 
-  async #resendOps(ops: readonly PendingOp[], options: WriteOptions, policy: InvalidOpPolicy): Promise<void> {
+  async #resendOps(ops: readonly PendingOp[], options: WriteOptions, policy: DeliveryPolicy): Promise<void> {
     const { routers } = this.transport;
     const backoff = new Backoff(this.retryTimeoutMs, options.signal);
     // The set of a counter replaces only the increments that arrive before it.
@@ -79,6 +82,10 @@ export class Delivery {
       // Silent routers must not use up the time before the others have had an attempt.
       const hasUntriedRouter = response.status === 0 && routers.hasAvailableRouter(attemptedRouters);
       if (backoff.hasEnded() && !hasUntriedRouter) return;
+      if (policy === "defer" && response.isRegionFailure()) {
+        for (const op of ops) op.isDeferred = true;
+        return;
+      }
       // After failures of single ops the router knows the failed replicas, so an early resend avoids them.
       await backoff.wait(response.body.failures ? 0 : response.retryAfterMs);
     }

@@ -52,6 +52,8 @@ export class PendingOp {
   opId: string | undefined;
   isAcknowledged = false;
   mayBeLogged = false;
+  /** A Writer continues its attempts apart from the other ops of its request. */
+  isDeferred = false;
   /** The latest among its attempts. */
   expiryMs = 0;
   entityState: EntityState | undefined;

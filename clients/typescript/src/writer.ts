@@ -1,16 +1,16 @@
-import { setImmediate as waitForNextTurn } from "node:timers/promises";
 import type { EntityState, Op } from "./api/write.js";
 import type { Delivery } from "./delivery.js";
-import { FeedDBError, WriteError } from "./errors.js";
-import type { WriteOptions, WriterOptions } from "./options.js";
-import { countRequestOps, describeFailure, encodeOp, MAX_REQUEST_OPS, PendingOp } from "./pendingOp.js";
+import { FeedDBError } from "./errors.js";
+import type { WriterOptions } from "./options.js";
+import { Partition, QueuedOp } from "./partition.js";
+import { encodeOp, MAX_REQUEST_OPS } from "./pendingOp.js";
 import { requireNewEvent } from "./repeat.js";
 
 /**
  * Joins single ops into requests, with the resends of Client.write. An invalid op fails alone.
  *
- * Entities are hashed to partitions, and each partition has one request in flight, so ops on one entity keep
- * their order. There is no timer: a request has the ops that accumulated during the previous one.
+ * Entities are hashed to partitions, and ops on one entity keep their order. There is no timer: a request has the ops
+ * that accumulated during the previous one. Ops whose shard is unavailable are resent apart, so that the others continue.
  */
 export class Writer {
   readonly #partitions: Partition[];
@@ -33,15 +33,13 @@ export class Writer {
       if (this.#isClosed) throw new FeedDBError("the writer is closed");
       const encoded = encodeOp(op, 0);
       requireNewEvent(op, 0, encoded.text);
-      this.#partitions[hashId(op.id) % this.#partitions.length]?.add(new QueuedOp(encoded, resolve, reject));
+      this.#partitions[hashId(op.id) % this.#partitions.length]?.newOps.add(new QueuedOp(encoded, op.id, resolve, reject));
     });
   }
 
   /** Resolves once no partition has a full request waiting. A caller that does not await each write awaits this, to bound the queue. */
   async waitForCapacity(): Promise<void> {
-    for (const partition of this.#partitions) {
-      while (partition.isFull()) await partition.waitForRequest();
-    }
+    for (const partition of this.#partitions) await partition.newOps.waitForCapacity();
   }
 
   /** Resolves once every op that was written before the call has its result. */
@@ -53,64 +51,6 @@ export class Writer {
   close(): Promise<void> {
     this.#isClosed = true;
     return this.flush();
-  }
-}
-
-class QueuedOp extends PendingOp {
-  constructor(
-    encoded: PendingOp["encoded"],
-    readonly resolve: (state: EntityState | undefined) => void,
-    readonly reject: (error: unknown) => void,
-  ) {
-    super(encoded);
-  }
-}
-
-/** The queue of some entities. Invariant: #request is set exactly while #completedCount < #addedCount. */
-class Partition {
-  readonly #ops: QueuedOp[] = [];
-  #addedCount = 0;
-  #completedCount = 0;
-  #request: Promise<void> | undefined;
-
-  constructor(
-    private readonly delivery: Delivery,
-    private readonly batchSize: number,
-    private readonly options: WriteOptions,
-  ) {}
-
-  add(op: QueuedOp): void {
-    this.#ops.push(op);
-    this.#addedCount++;
-    this.#request ??= this.#sendRequest();
-  }
-
-  isFull(): boolean {
-    return this.#ops.length >= this.batchSize;
-  }
-
-  async waitForRequest(): Promise<void> {
-    await this.#request;
-  }
-
-  async waitForAddedOps(): Promise<void> {
-    for (const target = this.#addedCount; this.#completedCount < target; ) await this.#request;
-  }
-
-  async #sendRequest(): Promise<void> {
-    await waitForNextTurn(); // The callers of this turn of the event loop add their ops first.
-    const ops = this.#ops.splice(0, countRequestOps(this.#ops, 0, this.batchSize));
-    try {
-      await this.delivery.deliverRequest(ops, this.options, "skip");
-      for (const op of ops) {
-        if (op.isAcknowledged) op.resolve(op.entityState);
-        else op.reject(new WriteError([describeFailure(op, 0)]));
-      }
-    } catch (error) { // An invalid option, such as a signal that is no AbortSignal.
-      for (const op of ops) op.reject(error);
-    }
-    this.#completedCount += ops.length;
-    this.#request = this.#ops.length > 0 ? this.#sendRequest() : undefined;
   }
 }
 

@@ -14,7 +14,14 @@ from ._change import PendingChange
 from ._errors import ApiError, DegradedError, TransportError, WriteError
 from ._export import ExportPage, iterate_lines
 from ._order import MAX_ABANDONED_LEAD_MS, WriteOrder
-from ._pending_op import PendingOp, encode_request, record_response, record_transport_error, split_batches
+from ._pending_op import (
+    DeliveryPolicy,
+    PendingOp,
+    encode_request,
+    record_response,
+    record_transport_error,
+    split_batches,
+)
 from ._repeat import WriteCall
 from ._requests import Op, Query, Schema, Visibility, encode_json
 from ._response import Response
@@ -205,7 +212,7 @@ class Client:
         self, *, batch_size: int = 1000, concurrency: int = 4, visibility: Visibility | None = None
     ) -> Writer:
         """Return a Writer, which the caller must close. It has up to concurrency requests of batch_size ops each."""
-        return Writer(lambda ops: self._deliver_ops(ops, visibility, skips_invalid_ops=True), batch_size, concurrency)
+        return Writer(lambda ops, policy: self._deliver_ops(ops, visibility, policy), batch_size, concurrency)
 
     @property
     def after_token(self) -> str:
@@ -231,19 +238,20 @@ class Client:
             time.sleep(EXPORT_RETRY_INTERVAL_S)
 
     def _deliver_ops(
-        self, pending_ops: list[PendingOp], visibility: Visibility | None, *, skips_invalid_ops: bool = False
+        self, pending_ops: list[PendingOp], visibility: Visibility | None, policy: DeliveryPolicy = "abort"
     ) -> None:
         """Send consecutive requests until one fails."""
         try:
             for batch in split_batches(pending_ops):
-                if not self._deliver_batch(batch, visibility, skips_invalid_ops):
+                if not self._deliver_batch(batch, visibility, policy):
                     break
         finally:  # A KeyboardInterrupt abandons the attempt in progress.
             for pending in pending_ops:
-                if not pending.is_acknowledged and (pending.may_be_logged or pending.is_in_flight):
+                is_abandoned = not (pending.is_acknowledged or pending.is_deferred)
+                if is_abandoned and (pending.may_be_logged or pending.is_in_flight):
                     self._order.record_abandoned_attempt(pending.expiry_ms)
 
-    def _deliver_batch(self, batch: list[PendingOp], visibility: Visibility | None, skips_invalid_ops: bool) -> bool:
+    def _deliver_batch(self, batch: list[PendingOp], visibility: Visibility | None, policy: DeliveryPolicy) -> bool:
         deadline = time.monotonic() + self._retry_timeout_s
         backoff_s = INITIAL_BACKOFF_S
         failed_routers: list[Router] = []  # Those tried since a region failure.
@@ -262,7 +270,7 @@ class Client:
             if response.is_from_wrong_url() and not self._transport.select_alternative(()):
                 return False
             has_invalid_op = any(pending.is_permanent for pending in batch)
-            if has_invalid_op and not skips_invalid_ops:
+            if has_invalid_op and policy == "abort":
                 return False
             batch = [pending for pending in batch if not (pending.is_acknowledged or pending.is_permanent)]
             time_left_s = deadline - time.monotonic()
@@ -271,6 +279,10 @@ class Client:
                 continue  # Silent routers must not use up the time before the others have had an attempt.
             if not batch or time_left_s <= 0:
                 return not batch
+            if policy == "defer" and response.is_region_failure():
+                for pending in batch:
+                    pending.is_deferred = True
+                return False
             if has_invalid_op and all(pending.failure is None for pending in batch):
                 continue  # A router names only the first op that is no valid JSON, so a backoff would add up.
             # After failures of single ops the router knows the failed replicas, so an early resend avoids them.

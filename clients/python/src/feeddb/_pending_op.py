@@ -18,6 +18,10 @@ _TEMPORARY_REFUSAL_CODES = ("not_ready", "visibility_unsupported")
 
 RETRYABLE_CLIENT_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
 
+# What some failed ops of a request do to the others. An invalid op aborts them, or is skipped.
+# "defer" skips too, but sets is_deferred instead of resending ops whose shards are unavailable.
+DeliveryPolicy = Literal["abort", "skip", "defer"]
+
 
 class PendingOp:
     """One op of a write.
@@ -35,6 +39,7 @@ class PendingOp:
         self.has_set = has_set
         self.is_acknowledged = False
         self.is_in_flight = False
+        self.is_deferred = False  # A Writer continues its attempts apart from the other ops of its request.
         self.may_be_logged = False
         self.expiry_ms = 0  # The latest among its attempts.
         self.entity_state: Literal["purged", "deleted"] | None = None
