@@ -33,6 +33,10 @@ type QueryResponse struct {
 	// NextCursor continues a query that had a Cursor.
 	NextCursor string  `json:"next_cursor,omitzero"`
 	TookMS     float64 `json:"took_ms"`
+	// Count is the number of matches, if the query asked for it.
+	Count *Count `json:"count,omitzero"`
+	// Omitted has the reason for each of the IDs of a query with Explain that is no hit, in their order.
+	Omitted []Omission `json:"omitted,omitzero"`
 	// Explain lists the calls to storage nodes, if the query asked for it.
 	Explain []CallTrace `json:"explain,omitzero"`
 }

@@ -621,7 +621,8 @@ components:
         stale: {type: string, enum: [include, exclude], default: include}
         fields: {$ref: "#/components/schemas/Strings"}
         include_deleted: {$ref: "#/components/schemas/IncludeDeleted"}
-        explain: {type: boolean, default: false}
+        count: {type: boolean, default: false, description: Adds the number of matches.}
+        explain: {type: boolean, default: false, description: "Adds the calls and, with ids, the reasons of those that are no hits."}
     Viewer:
       type: object
       additionalProperties: false
@@ -743,6 +744,8 @@ components:
         approximate: {type: boolean, description: Present if the query has a similarity. False only if no better hit exists.}
         similarity_used: {type: boolean, description: Present if the query has a similarity. False if the viewer has no vector or is missing.}
         next_cursor: {type: string, description: Present if the query has a cursor.}
+        count: {$ref: "#/components/schemas/Count"}
+        omitted: {type: array, items: {$ref: "#/components/schemas/Omission"}, description: "Present if the query has explain and ids. Each id that is no hit, in their order."}
         explain: {type: array, items: {$ref: "#/components/schemas/CallTrace"}}
     Hit:
       type: object
@@ -756,6 +759,25 @@ components:
         explored: {type: boolean, description: Present and true for a random hit at one of the positions of explore.}
         source: {type: string, description: "The name of the source that the hit belongs to, if that has one."}
         fields: {$ref: "#/components/schemas/Fields"}
+    Count:
+      type: object
+      description: The matches on the shards that are not missing, whatever the caps, the limit and the cursor.
+      additionalProperties: false
+      required: [value, exact]
+      properties:
+        value: {type: integer, format: int64}
+        exact: {type: boolean, description: "True up to 10,000, if time allows. An estimate is typically within 3%."}
+        at_least: {type: boolean, description: "Present and true if the count did not finish, so that value is a lower bound."}
+    Omission:
+      type: object
+      additionalProperties: false
+      required: [id, reason]
+      properties:
+        id: {$ref: "#/components/schemas/ID"}
+        reason:
+          type: string
+          description: The first that applies, in this order. N is the index of a filter.
+          pattern: '^(shard_missing|not_found|deleted|excluded|filters\[[0-9]+\]|text|sources|similarity|rerank|cap|limit)$'
     CallTrace:
       type: object
       additionalProperties: false

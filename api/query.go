@@ -30,7 +30,9 @@ type QueryRequest struct {
 	Fields []string `json:"fields,omitzero"`
 	// IncludeDeleted also returns deleted entities, each with Hit.Deleted. It needs the write token.
 	IncludeDeleted bool `json:"include_deleted,omitzero"`
-	// Explain asks for QueryResponse.Explain.
+	// Count asks for QueryResponse.Count.
+	Count bool `json:"count,omitzero"`
+	// Explain asks for QueryResponse.Explain and, with IDs, for QueryResponse.Omitted.
 	Explain bool `json:"explain,omitzero"`
 }
 

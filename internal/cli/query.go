@@ -51,7 +51,9 @@ A degraded answer is printed with its missing and stale shards, and the exit cod
 	flags.StringSliceVar(&options.overrides.Fields, "fields", nil, "`fields` to return (default all but sets, weights and vectors)")
 	flags.StringVar(&options.overrides.Stale, "stale", "", "include or exclude stale shards (default include)")
 	flags.BoolVar(&options.overrides.IncludeDeleted, "include-deleted", false, "also return deleted entities; needs the write token")
-	flags.BoolVar(&options.overrides.Explain, "explain", false, "show the time and the candidates of each storage node")
+	flags.StringArrayVar(&options.overrides.IDs, "id", nil, "consider only this `id`; may be repeated")
+	flags.BoolVar(&options.overrides.Count, "count", false, "also count the matches")
+	flags.BoolVar(&options.overrides.Explain, "explain", false, "show the time and the candidates of each storage node, and why each --id is no hit")
 	flags.DurationVar(&options.deadline, "deadline", 0, "time after which the router answers with what it has (default 50ms)")
 	flags.StringVar(&options.cursor, "cursor", "", "scroll: '' for the first page, then the `cursor` that the previous page printed")
 	flags.StringVar(&options.viewer, "viewer", "", "`COLLECTION/ID` of the viewer")
@@ -104,6 +106,7 @@ func (f *queryFlags) buildQuery(command *cobra.Command, arguments []string) (que
 	query.Stale = cmp.Or(f.overrides.Stale, query.Stale)
 	query.BoostMode = cmp.Or(f.overrides.BoostMode, query.BoostMode)
 	query.IncludeDeleted = f.overrides.IncludeDeleted || query.IncludeDeleted
+	query.IDs, query.Count = append(query.IDs, f.overrides.IDs...), f.overrides.Count || query.Count
 	query.Explain = f.overrides.Explain || query.Explain
 	query.DeadlineMS = cmp.Or(int((f.deadline + time.Millisecond - 1).Milliseconds()), query.DeadlineMS)
 	if f.overrides.Fields != nil {

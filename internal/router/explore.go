@@ -12,7 +12,6 @@ import (
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/router/routing"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
-	"github.com/feeddb/feeddb/internal/server/request"
 )
 
 // exploration fills the explored positions of one page with random entities of the query's pool.
@@ -26,7 +25,6 @@ import (
 type exploration struct {
 	hits   []query.Hit // Distinct, and rendered as in the answer.
 	memory []byte      // Backs hits.
-	traces []api.CallTrace
 }
 
 // drawStage is one attempt to fill the open positions.
@@ -98,29 +96,16 @@ func (a *Answer) runDrawStage(stage drawStage, arrival, deadline time.Time) {
 	if read.Shards = read.Shards.Subtract(a.Missing); read.Shards.IsEmpty() || read.Timeout <= 0 {
 		return
 	}
-	drawing := answers.Get().(*Answer)
+	plan := a.rankedPlan.IsolateDraw(nil)
+	plan.Draw.MaxPriority = stage.getMaxPriority(read.Limit)
+	drawing := a.runFurtherRead(&read, plan, api.PurposeExplore, arrival)
 	defer drawing.Release()
-	drawing.router, drawing.mailbox.task, drawing.retentionChangedAt = a.router, a.mailbox.task, a.retentionChangedAt
-	drawing.query = &request.Query{Plan: a.rankedPlan.IsolateDraw(nil), ExcludeStale: a.query.ExcludeStale}
-	drawing.query.Plan.Draw.MaxPriority = stage.getMaxPriority(read.Limit)
-	if !a.IsViewerMissing {
-		drawing.knownLists = a.gather.ViewerLists()
-	}
-	drawing.runProfile(&read, &a.rankedPlan.Profile, false)
-	result := drawing.gather.Finish(time.Now())
-	if result.IsRefused || drawing.Refusal != nil {
-		a.exploration.traces = append(a.exploration.traces, api.CallTrace{Node: string(a.router.Self.ID), Purpose: api.PurposeExplore, Outcome: api.ReasonOverloaded})
+	if drawing.isRefused() {
 		return
 	}
-	a.IsTooLarge = a.IsTooLarge || result.IsTooLarge
-	for _, hit := range result.Hits {
-		a.addExploredHit(hit, result.Stale, result.MaxLag)
-	}
-	if a.query.Explain {
-		for _, trace := range drawing.TraceCalls() {
-			trace.Purpose, trace.SentMS = api.PurposeExplore, trace.SentMS+routing.ToMilliseconds(now.Sub(arrival))
-			a.exploration.traces = append(a.exploration.traces, trace)
-		}
+	a.IsTooLarge = a.IsTooLarge || drawing.IsTooLarge
+	for _, hit := range drawing.Hits {
+		a.addExploredHit(hit, drawing.Stale, drawing.MaxLag)
 	}
 }
 

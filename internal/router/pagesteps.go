@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/router/routing"
 	"github.com/feeddb/feeddb/internal/server/request"
 )
 
-// A rerank and an exploration are page steps: they follow the read, and turn its merged hits into the page.
+// A rerank, an exploration and a count are page steps: they follow the read, and turn its merged hits into the answer.
 
 // maxExploreReserve is enough for one round of calls within a region.
 const maxExploreReserve = 4 * time.Millisecond
@@ -34,6 +35,7 @@ func (a *Answer) hasFailed() bool {
 func (a *Answer) isRefused() bool { return a.IsRefused || a.Refusal != nil }
 
 func (a *Answer) runPageSteps(arrival time.Time) {
+	hitCount, hasAllMatches := len(a.Hits), a.hasAllMatches()
 	if a.query.Rerank.Program != nil && !a.hasFailed() {
 		a.rerankHits(arrival.Add(a.query.Deadline))
 	}
@@ -45,4 +47,33 @@ func (a *Answer) runPageSteps(arrival time.Time) {
 		sizeBytes += len(a.Hits[index].JSON)
 	}
 	a.IsTooLarge = a.IsTooLarge || sizeBytes > api.MaxAnswerBytes
+	switch {
+	case !a.query.Count || a.hasFailed():
+	case hasAllMatches:
+		a.Count = api.Count{Value: int64(hitCount), Exact: true}
+	default:
+		a.Count = a.countMatches(hitCount, arrival)
+	}
+}
+
+// runFurtherRead runs plan with the viewer's lists of the page, as a read that fails over and hedges like any other.
+// Its calls have purpose in the trace. The caller must release the result.
+func (a *Answer) runFurtherRead(read *routing.Read, plan query.Plan, purpose string, arrival time.Time) *Answer {
+	further, startMS := answers.Get().(*Answer), routing.ToMilliseconds(read.Start.Sub(arrival))
+	further.router, further.mailbox.task, further.retentionChangedAt = a.router, a.mailbox.task, a.retentionChangedAt
+	further.query = &request.Query{Plan: plan, ExcludeStale: read.ExcludeStale}
+	if !a.IsViewerMissing {
+		further.knownLists = a.gather.ViewerLists()
+	}
+	further.runProfile(read, &a.rankedPlan.Profile, false)
+	further.Result = further.gather.Finish(time.Now())
+	if further.isRefused() {
+		a.furtherTraces = append(a.furtherTraces, api.CallTrace{Node: string(a.router.Self.ID), Purpose: purpose, Outcome: api.ReasonOverloaded})
+	} else if a.query.Explain {
+		for _, trace := range further.TraceCalls() {
+			trace.Purpose, trace.SentMS = purpose, trace.SentMS+startMS
+			a.furtherTraces = append(a.furtherTraces, trace)
+		}
+	}
+	return further
 }

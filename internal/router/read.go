@@ -33,6 +33,7 @@ type Answer struct {
 	Refusal *api.Error
 	// DiscardedHits holds the candidates that a rerank has left out for their value. They join the cursor.
 	DiscardedHits []query.Hit
+	Count         api.Count // Valid if the query asks for it.
 
 	router  *Router
 	gather  routing.Gather
@@ -56,6 +57,9 @@ type Answer struct {
 	reranker    reranking.Reranker
 	exploration exploration
 	knownLists  []query.KeyList // The viewer's lists, for a read that has no lookup of its own.
+
+	rerankValues  map[string]float64 // See pageEnd. Only a query with a Diagnosis has them.
+	furtherTraces []api.CallTrace    // Of the reads that page steps have made.
 
 	read routing.Read
 	// nextProfiles holds the definitions to try in turn while a node has not indexed the one in use. profileMemory backs it.
@@ -285,7 +289,7 @@ func (a *Answer) TraceCalls() []api.CallTrace {
 	for index := range traces {
 		traces[index].Node = cmp.Or(traces[index].Node, string(a.router.Self.ID))
 	}
-	return append(traces, a.exploration.traces...)
+	return append(traces, a.furtherTraces...)
 }
 
 // TakeReservation passes the answer's part of the memory budget to the caller, who releases it once the response is written.
@@ -302,7 +306,7 @@ func (a *Answer) Release() {
 	a.reservation.Release()
 	if a.replyBytes <= maxPooledReplyBytes {
 		a.calls, a.query, a.entity.ID, a.replyBytes, a.Refusal = a.calls[:0], nil, nil, 0, nil
-		a.DiscardedHits, a.knownLists, a.exploration.traces = nil, nil, nil
+		a.DiscardedHits, a.knownLists, a.furtherTraces, a.rerankValues = nil, nil, nil, nil
 		answers.Put(a)
 	}
 }

@@ -86,6 +86,9 @@ func (a *Answer) encodeRelayReply(read *routing.Read) []byte {
 		reply.Drawn = *drawn
 	}
 	a.gather.EncodeHits(&reply.Hits)
+	for verdict := range a.readVerdicts {
+		reply.Hits.Report = verdict.AppendTo(reply.Hits.Report)
+	}
 	a.encoded = reply.AppendTo(a.encoded[:0])
 	return a.encoded
 }

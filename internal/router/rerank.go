@@ -77,6 +77,9 @@ func (a *Answer) runRerank(spec *rerank.Request, yield func() bool) {
 	page, err := a.reranker.Rerank(spec, &a.rankedPlan, a.Hits, yield)
 	switch err {
 	case nil:
+		if a.rankedPlan.Diagnosis.IsSet {
+			a.recordRerankValues()
+		}
 		a.Hits, a.DiscardedHits = append(a.Hits[:0], page...), a.reranker.Discarded()
 	case query.ErrDeadlineExceeded:
 		a.Refusal = errRerankTimeout

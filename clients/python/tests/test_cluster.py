@@ -144,6 +144,11 @@ class ClusterTest(unittest.TestCase):
         explore: feeddb.Explore = {"positions": [0], "filters": [{"field": "views", "lt": 5}]}
         answer = self.client.query(self.collection, limit=2, explore=explore, deadline_ms=DEADLINE_MS)
         self.assertEqual([(hit.id, hit.explored) for hit in answer.hits], [("猫とピアノ", True), ("黒猫", False)])
+        answer = self.client.query(
+            self.collection, limit=1, ids=["黒猫", "犬", "x"], count=True, explain=True, deadline_ms=DEADLINE_MS
+        )
+        self.assertEqual(answer.count, feeddb.Count(2, exact=True))
+        self.assertEqual(answer.omitted, [feeddb.Omission("犬", "limit"), feeddb.Omission("x", "not_found")])
 
     def test_replays_from_several_threads_count_once(self) -> None:
         entity_id, event_time = "a/b c?%é", datetime.now(UTC)

@@ -41,6 +41,9 @@ func (p *Printer) PrintAnswer(answer *api.QueryResponse, fieldNames []string) {
 	if len(answer.Hits) > 0 {
 		p.PrintTable(rows)
 	}
+	if len(answer.Omitted) > 0 {
+		p.printOmissions(answer.Omitted)
+	}
 	if len(answer.Explain) > 0 {
 		p.printCalls(answer.Explain)
 	}
@@ -51,6 +54,9 @@ func (p *Printer) PrintAnswer(answer *api.QueryResponse, fieldNames []string) {
 func (p *Printer) PrintSummary(answer *api.QueryResponse) {
 	p.Printf("%s in %.1f ms: ", FormatCount(len(answer.Hits), "hit"), answer.TookMS)
 	p.printCoverage(answer.Coverage)
+	if answer.Count != nil {
+		p.Printf("  Matches: %s.\n", describeMatchCount(answer.Count))
+	}
 	if answer.ViewerMissing {
 		p.Printf("  The viewer's shard is missing, so the query ran with empty lists.\n")
 	} else if answer.ViewerFound != nil && !*answer.ViewerFound {
@@ -64,6 +70,25 @@ func (p *Printer) PrintSummary(answer *api.QueryResponse) {
 	}
 	if answer.NextCursor != "" {
 		p.Printf("Next page: --cursor %s\n", answer.NextCursor)
+	}
+}
+
+func (p *Printer) printOmissions(omissions []api.Omission) {
+	rows := [][]string{{"omitted id", "reason"}}
+	for _, omission := range omissions {
+		rows = append(rows, []string{omission.ID, omission.Reason})
+	}
+	p.PrintTable(rows)
+}
+
+func describeMatchCount(count *api.Count) string {
+	switch value := strconv.FormatInt(count.Value, 10); {
+	case count.AtLeast:
+		return "at least " + value
+	case count.Exact:
+		return value
+	default:
+		return "about " + value
 	}
 }
 

@@ -3,6 +3,7 @@ package index
 import (
 	"context"
 	"flag"
+	"fmt"
 	"math"
 	"runtime/pprof"
 	"slices"
@@ -141,6 +142,32 @@ func (n *benchmarkNode) listDenseFeedCases() []queryCase {
 	return cases
 }
 
+// listDenseCountCases returns counts as one of 4 nodes gets them, and as a cluster of one node does.
+func (n *benchmarkNode) listDenseCountCases() (cases []queryCase) {
+	selectAll := func(filters ...query.Condition) func(*workload.Random) *nodeQuery {
+		return func(random *workload.Random) *nodeQuery {
+			search := n.drawUnprovenSearch(random)
+			search.plan.Text, search.plan.Filters = nil, filters
+			return search
+		}
+	}
+	counted := append(n.listDenseSearchCases(),
+		queryCase{"all", selectAll()},
+		queryCase{"half", selectAll(n.newRangeCondition("created_at", n.Epoch.AddDate(0, 0, -15).UnixMicro(), math.MaxInt64))},
+		queryCase{"views-over-100k", selectAll(n.newRangeCondition("views", 100_000, math.MaxInt64))},
+		queryCase{"feed", n.drawFeed})
+	for _, nodeCount := range []int{4, 1} {
+		for _, base := range counted {
+			cases = append(cases, queryCase{fmt.Sprintf("count-%s-of-%d", base.name, nodeCount), func(random *workload.Random) *nodeQuery {
+				drawn := base.draw(random)
+				drawn.plan = drawn.plan.IsolateCount(nil, nodeCount*drawn.scope.Shards.Len())
+				return drawn
+			}})
+		}
+	}
+	return cases
+}
+
 // scrollFeed excludes the hits of the first pageCount pages of a feed with caps.
 func (n *benchmarkNode) scrollFeed(feed *nodeQuery, pageCount int) {
 	var shown []uint64
@@ -212,7 +239,7 @@ func newDenseNode(b *testing.B) *benchmarkNode {
 func BenchmarkDense(b *testing.B) {
 	const checkedCount = 20
 	node := newDenseNode(b)
-	for _, benchmarked := range append(node.listDenseSearchCases(), node.listDenseFeedCases()...) {
+	for _, benchmarked := range slices.Concat(node.listDenseSearchCases(), node.listDenseFeedCases(), node.listDenseCountCases()) {
 		b.Run(benchmarked.name, func(b *testing.B) {
 			queries, checksum, random := make([]*nodeQuery, *denseQueryCount), xxhash.New(), node.NewRandom(1)
 			for index := range queries {

@@ -158,9 +158,19 @@ func (x *Index) Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) e
 	if x.isClosed.Load() {
 		return ErrClosed
 	}
-	if plan.Draw.ReplacesSearch {
+	switch {
+	case plan.Draw.ReplacesSearch:
 		return x.drawHits(plan, scope, hits)
+	case plan.Counting.IsSet():
+		return x.countMatches(plan, scope, hits)
+	case plan.Diagnosis.IsSet:
+		return x.searchAndDiagnose(plan, scope, hits)
+	default:
+		return x.searchHits(plan, scope, hits)
 	}
+}
+
+func (x *Index) searchHits(plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
 	if plan.IncludesDeleted {
 		return x.searchWithDeleted(plan, scope, hits)
 	}

@@ -229,6 +229,7 @@ func (g *generator) drawQuery() (*query.Plan, *query.Scope) {
 func (g *generator) checkRandomQuery() (hitCount int) {
 	plan, scope := g.drawQuery()
 	hits := g.checkSearch(plan, scope)
+	g.checkCount(plan, scope)
 	g.repeatSearch(plan, scope, pick(g.Rand, 0, 8))
 	if len(hits) == 0 {
 		return 0

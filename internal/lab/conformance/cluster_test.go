@@ -106,6 +106,9 @@ func checkSplit(t tester) {
 			t.Errorf("%s\nexpected a reason and max_lag_ms of about 5000 or more", stale.description)
 		}
 		side.sendQuery(`"stale": "exclude"`).expectJSON(200, `{"hits": [], "degraded": true, "stale_shards": [], "missing_shards": `+allShards+`}`)
+		side.sendQuery(`"limit": 1, "count": true`).expectJSON(200, `{"count": {"value": 1, "exact": true}}`)
+		side.sendQuery(`"stale": "exclude", "ids": ["v1"], "explain": true, "count": true`).
+			expectJSON(200, `{"count": {"value": 0, "exact": true}, "omitted": [{"id": "v1", "reason": "shard_missing"}]}`)
 		side.readEntity("v1").expectJSON(200, fmt.Sprintf(`{"degraded": true, "stale_shards": [%d]}`, side.getShard("v1")))
 	}
 	isolated.expectStaleExport()
@@ -154,6 +157,15 @@ func checkMissingShards(t tester) {
 	t.sendQuery(`"limit": 40`).expectJSON(200, string(partialAnswer)).expectJSON(200, `{"viewer_missing": false}`)
 	t.sendQuery(viewer+`"limit": 40, "exclude": {"viewer_fields": ["seen"]}`).expectJSON(200, string(partialAnswer)).expectJSON(200, `{"viewer_missing": true}`)
 	t.expectHits(fmt.Sprintf(`"ids": [%q]`, hits[0].ID), hits[0].ID)
+
+	t.sendQuery(viewer+`"limit": 1, "count": true, "exclude": {"viewer_fields": ["seen"]}`).expectJSON(200, fmt.Sprintf(`{"count": {"value": %d, "exact": true}}`, len(hits)))
+	explained := t.sendQuery(`"ids": `+formatIDs(40)+`, "limit": 1, "explain": true`).expectJSON(200, `{"omitted": [`+strings.Repeat(`{}, `, 38)+`{}]}`)
+	for _, omission := range decodeJSON[api.QueryResponse](t.T, explained.body).Omitted {
+		isServed := slices.ContainsFunc(hits, func(hit api.Hit) bool { return hit.ID == omission.ID })
+		if expected := map[bool]string{true: api.OmittedLimit, false: api.OmittedShardMissing}[isServed]; omission.Reason != expected {
+			t.Errorf("%+v with missing shards %v; expected the reason %s", omission, lostShards, expected)
+		}
+	}
 
 	var ranked, positions []string
 	for position, hit := range hits {

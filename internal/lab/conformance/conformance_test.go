@@ -48,6 +48,7 @@ func TestConformance(t *testing.T) {
 		{"text", checkText}, {"invalid queries", checkInvalidQueries},
 		{"viewer lifecycle", checkViewerLifecycle}, {"scrolling", checkScrolling}, {"answer size", checkAnswerSize}, {"long values", checkLongValuesOfEachType},
 		{"composed pages", checkComposedPages}, {"reranked pages", checkRerankedPages}, {"explored pages", checkExploredPages},
+		{"counts and omissions", checkCountsAndOmissions}, {"counts with similarity", checkCountsWithSimilarity}, {"large counts", checkLargeCounts},
 		{"retention", checkRetention}, {"deleted entities", checkDeletedReads}, {"deleted collections", checkCollectionDeletion},
 		{"limits", checkLimits}, {"paths", checkPaths}, {"cluster", checkCluster}, {"backup", checkBackup},
 		{"exported values", checkExportedValues}, {"export of a large entity", checkExportOfLargeEntity}, {"export under faults", checkExportUnderFaults},

@@ -120,6 +120,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{mutation.NeverClampWeights, "split-region", audit.Ranking},
 		{mutation.IgnoreOmittedMatches, "kill-node", audit.Freshness},
 		{mutation.ShortenGap, "no-fault", audit.Ranking},
+		{mutation.CountWithoutSources, "no-fault", audit.Counts},
+		{mutation.OmitWithoutVerdict, "no-fault", audit.Omissions},
 		{mutation.DropDeferredCandidate, "kill-node", audit.Freshness},
 		{mutation.ExploreOneNode, "no-fault", audit.ReadYourWrites},
 		{mutation.LoseRemoval, "kill-node", audit.Deletion},

@@ -27,13 +27,18 @@ func (p *Plan) IsolateDraw(filters []Condition) Plan {
 	isolated.Draw.Filters, isolated.Draw.ReplacesSearch = nil, true
 	isolated.HasIDs, isolated.IDs, isolated.PageAfter, isolated.IncludesDeleted = false, nil, nil, false
 	isolated.Similarity.IsOptional = true
+	isolated.removeCaps()
+	return isolated
+}
+
+// removeCaps leaves the sources of the plan that p is a copy of unchanged.
+func (p *Plan) removeCaps() {
 	if p.Caps.IsSet() {
-		isolated.Caps, isolated.Sources = Caps{}, slices.Clone(p.Sources)
-		for index := range isolated.Sources {
-			isolated.Sources[index].Group = 0
+		p.Caps, p.Sources = Caps{}, slices.Clone(p.Sources)
+		for index := range p.Sources {
+			p.Sources[index].Group = 0
 		}
 	}
-	return isolated
 }
 
 func (d *Draw) appendTo(buffer []byte) []byte {

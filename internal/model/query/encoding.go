@@ -4,6 +4,7 @@ import (
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 // AppendTo encodes the plan.
@@ -37,7 +38,18 @@ const (
 	extensionSimilarity
 )
 
+const (
+	extensionCounting = 9 + iota
+	extensionDiagnosis
+)
+
 func (p *Plan) appendExtensions(buffer []byte) []byte {
+	if p.Counting.IsSet() {
+		buffer = codec.AppendUvarint(append(buffer, extensionCounting), p.Counting.ShardCount)
+	}
+	if p.Diagnosis.IsSet {
+		buffer = p.Diagnosis.appendTo(append(buffer, extensionDiagnosis))
+	}
 	if p.IsComposed() {
 		buffer = p.appendComposition(append(buffer, extensionComposition))
 	}
@@ -63,12 +75,17 @@ func (p *Plan) appendExtensions(buffer []byte) []byte {
 }
 
 func (p *Plan) readExtensions(reader *codec.Reader) {
+	p.Counting, p.Diagnosis = Counting{}, Diagnosis{}
 	p.IncludesDeleted, p.ClearedVersion, p.ViewerClearedVersion = false, 0, 0
 	p.SumsBoosts, p.Caps = false, Caps{GroupHits: p.Caps.GroupHits[:0]}
 	p.Projection, p.Draw = Projection{ValueFields: p.Projection.ValueFields[:0]}, Draw{Filters: p.Draw.Filters[:0]}
 	p.Similarity = Similarity{}
 	for reader.Len() > 0 {
 		switch tag := reader.Byte(); tag {
+		case extensionCounting:
+			p.Counting.ShardCount = reader.Bounded(shard.MaxCount)
+		case extensionDiagnosis:
+			p.readDiagnosis(reader)
 		case extensionComposition:
 			p.readComposition(reader)
 		case extensionWeightedSources:

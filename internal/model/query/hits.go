@@ -41,6 +41,8 @@ type Hits struct {
 	Data  []byte
 	// Candidates counts the entities that the search examined.
 	Candidates int
+	// Report holds the tallies of a plan with Counting, or the verdicts of one with a Diagnosis.
+	Report []byte
 	// IsApproximate is set if a search with a Similarity has ended before it could prove that no better hit exists.
 	IsApproximate bool
 	// UnlikelyBonus is the part of the maximum bonus that, judging by the entities of this search, hardly any further entity gains.
@@ -49,7 +51,7 @@ type Hits struct {
 }
 
 // Reset empties the sequence and keeps its memory.
-func (h *Hits) Reset() { *h = Hits{Data: h.Data[:0]} }
+func (h *Hits) Reset() { *h = Hits{Data: h.Data[:0], Report: h.Report[:0]} }
 
 // Append copies hit to the end of the sequence.
 func (h *Hits) Append(hit Hit) {

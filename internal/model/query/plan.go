@@ -116,6 +116,8 @@ type Plan struct {
 	DecayTime  int64
 	Projection Projection
 	Draw       Draw
+	Counting   Counting
+	Diagnosis  Diagnosis
 	Similarity Similarity
 }
 

@@ -28,6 +28,7 @@ type Reranker struct {
 	request    *rerank.Request
 	plan       *query.Plan
 	candidates []query.Hit
+	values     []float64 // Of candidates.
 
 	yield           func() bool
 	workNanoseconds int // Since the last yield.
@@ -64,6 +65,7 @@ func (r *Reranker) Rerank(request *rerank.Request, plan *query.Plan, candidates 
 	if !isComplete {
 		return nil, query.ErrDeadlineExceeded
 	}
+	r.values = values
 	selected, isComplete := r.selector.SelectPage(request, candidates, values, r.ChargeTime)
 	if !isComplete {
 		return nil, query.ErrDeadlineExceeded
@@ -85,6 +87,9 @@ func (r *Reranker) Rerank(request *rerank.Request, plan *query.Plan, candidates 
 	}
 	return r.page, nil
 }
+
+// Values returns the value of each candidate of the last Rerank.
+func (r *Reranker) Values() []float64 { return r.values }
 
 // Discarded returns the candidates of the last Rerank whose value is not finite.
 func (r *Reranker) Discarded() []query.Hit { return r.discarded }

@@ -121,12 +121,13 @@ func (r *QueryReply) MeasurePayload() (sizeBytes int) {
 	for _, list := range r.ViewerLists {
 		sizeBytes += len(list)
 	}
-	return sizeBytes + len(r.Hits.Data) + len(r.Drawn.Hits.Data)
+	return sizeBytes + len(r.Hits.Data) + len(r.Hits.Report) + len(r.Drawn.Hits.Data)
 }
 
 func (r *QueryReply) isEmpty(shards *shard.Set) bool {
 	hasViewer := len(r.ViewerLists) > 0 || r.IsViewerUnknown || !r.Drawn.Coverage.Serving.IsEmpty()
-	hasDetails := hasViewer || r.Hits.Count > 0 || r.YieldTime != 0
+	hasResult := r.Hits.Count > 0 || len(r.Hits.Report) > 0
+	hasDetails := hasViewer || hasResult || r.YieldTime != 0
 	return !hasDetails && r.IsComplete(shards)
 }
 

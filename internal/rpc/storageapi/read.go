@@ -122,7 +122,7 @@ func (r *QueryReply) AppendTo(buffer []byte) []byte {
 	buffer = appendLists(appendCoverage(append(buffer, byte(r.Refusal)), &r.Coverage), lists)
 	buffer = appendHits(codec.AppendVarint(codec.AppendVarint(buffer, r.QueueTime), r.ExecutionTime), &r.Hits)
 	hasDraw := !r.Drawn.Coverage.Serving.IsEmpty()
-	hasExtension := hasDraw || r.Hits.IsApproximate
+	hasExtension := hasDraw || r.Hits.IsApproximate || len(r.Hits.Report) > 0
 	if r.RetentionChangedAt != 0 || r.YieldTime != 0 || hasExtension {
 		buffer = codec.AppendVarint(buffer, r.RetentionChangedAt)
 	}
@@ -135,6 +135,9 @@ func (r *QueryReply) AppendTo(buffer []byte) []byte {
 	if r.Hits.IsApproximate {
 		buffer = append(buffer, extensionApproximate)
 	}
+	if len(r.Hits.Report) > 0 {
+		buffer = codec.AppendBytes(append(buffer, extensionReport), r.Hits.Report)
+	}
 	return buffer
 }
 
@@ -142,6 +145,7 @@ func (r *QueryReply) AppendTo(buffer []byte) []byte {
 const (
 	extensionDrawn = 1 + iota
 	extensionApproximate
+	extensionReport
 )
 
 func (r *QueryReply) readExtensions(reader *codec.Reader) {
@@ -151,6 +155,8 @@ func (r *QueryReply) readExtensions(reader *codec.Reader) {
 			r.Drawn = DrawnHits{readCoverage(reader), readHits(reader)}
 		case extensionApproximate:
 			r.Hits.IsApproximate = true
+		case extensionReport:
+			r.Hits.Report = reader.Bytes()
 		default:
 			reader.Failf("reply extension %d is unknown", tag)
 		}

@@ -30,6 +30,8 @@ type queryRun struct {
 	socketDelay time.Duration
 	releaseBulk func()
 	isPoolable  bool
+	// revealsDeleted is set if the query asks why ids are omitted, and has the write token.
+	revealsDeleted bool
 }
 
 var queryRuns = sync.Pool{New: func() any { return new(queryRun) }}
@@ -66,6 +68,7 @@ func (s *Server) beginQuery(e exchange, run *queryRun) *api.Error {
 	if err := s.admitDeletedRead(e, query.Plan.IncludesDeleted); err != nil {
 		return err
 	}
+	run.revealsDeleted = query.Plan.Diagnosis.IsSet && s.admitDeletedRead(e, true) == nil
 	retention := e.state.Catalog.Collection(query.Plan.Collection).Retention
 	s.hideExpired(&query.Plan, retention)
 	query.RetentionChangedAt = retention.GetChangedAt()
@@ -125,12 +128,29 @@ func (run *queryRun) writeAnswer(e exchange) (err *api.Error) {
 	if err == nil && query.Plan.Similarity.IsSet() {
 		body = appendSimilarityMembers(body, answer)
 	}
+	if err == nil && query.Count {
+		body = append(appendJSON(append(body, `"count":`...), answer.Count), ',')
+	}
+	if err == nil && query.Plan.Diagnosis.IsSet {
+		body = append(run.appendOmissions(e, append(body, `"omitted":`...)), ',')
+	}
 	if query.Explain {
 		body = append(appendJSON(append(body, `"explain":`...), answer.TraceCalls()), ',')
 	}
 	body = append(strconv.AppendBool(append(body, `"viewer_missing":`...), answer.IsViewerMissing), ',')
 	writeBody(e.RequestCtx, err, endWithCoverage(body, answer.Result, run.receivedAt))
 	return nil
+}
+
+// appendOmissions leaves the event loop for many ids.
+func (run *queryRun) appendOmissions(e exchange, body []byte) []byte {
+	render := func() { body = appendJSON(body, run.answer.ListOmissions(run.revealsDeleted)) }
+	if len(run.query.DiagnosedIDs) > api.MaxLimit {
+		e.getConnection().task.RunBlocking(render)
+	} else {
+		render()
+	}
+	return body
 }
 
 // reportSocketDelay tells the client how long its request waited before the router read it, if that is long or isRequested is set.

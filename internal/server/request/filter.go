@@ -15,6 +15,7 @@ func (p *QueryParser) readFilters(list jsontree.Value) {
 		p.filterCount = list.Len()
 		for _, filter := range list.Elements {
 			p.query.Plan.Filters = p.appendFilter(p.query.Plan.Filters, filter)
+			p.query.filterEnds = append(p.query.filterEnds, len(p.query.Plan.Filters))
 		}
 	}
 }

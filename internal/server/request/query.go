@@ -35,10 +35,17 @@ type Query struct {
 	TargetID      []byte
 	IsTargetStale bool
 	TargetLag     time.Duration
+
+	Count        bool
+	ExcludedIDs  query.KeyList // Plan.ExcludedIDs without those of the cursor.
+	DiagnosedIDs [][]byte      // Plan.IDs in the order of the request, if Plan.Diagnosis is set.
+	filterEnds   []int         // For each filter of the request, the index in Plan.Filters that follows its conditions.
 }
 
-// HasPageSteps reports whether the query has a rerank or explored positions.
-func (q *Query) HasPageSteps() bool { return q.Rerank.Program != nil || len(q.ExploredPositions) > 0 }
+// HasPageSteps reports whether the query has a rerank, explored positions or a count.
+func (q *Query) HasPageSteps() bool {
+	return q.Rerank.Program != nil || len(q.ExploredPositions) > 0 || q.Count
+}
 
 // QueryParser parses queries and reuses its memory. The zero value is ready to use.
 type QueryParser struct {
@@ -65,13 +72,13 @@ func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int
 	p.hasher = shard.Hasher{Secret: catalog.Secret, ShardCount: shardCount}
 	p.catalog = catalog
 	var collection, includeDeleted, profile, limit, deadline, viewer, sources, filters, exclude, text, ids, stale, fields, pageAfter, cursor, explain jsontree.Value
-	var boostMode, diversity, reranking, explore, similarity jsontree.Value
+	var boostMode, diversity, reranking, explore, similarity, count jsontree.Value
 	if !p.parseBody(body) || !p.bindObject(p.root,
 		required("collection", &collection), optional("rank_profile", &profile), optional("limit", &limit), optional("include_deleted", &includeDeleted),
 		optional("deadline_ms", &deadline), optional("viewer", &viewer), optional("sources", &sources),
 		optional("filters", &filters), optional("exclude", &exclude), optional("text", &text), optional("ids", &ids),
 		optional("boost_mode", &boostMode), optional("diversity", &diversity), optional("rerank", &reranking), optional("explore", &explore), optional("similarity", &similarity),
-		optional("stale", &stale), optional("fields", &fields), optional("page_after", &pageAfter), optional("cursor", &cursor), optional("explain", &explain)) {
+		optional("stale", &stale), optional("fields", &fields), optional("page_after", &pageAfter), optional("cursor", &cursor), optional("explain", &explain), optional("count", &count)) {
 		return nil, p.err
 	}
 	p.collection = p.readCollection(collection, catalog)
@@ -109,13 +116,16 @@ func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int
 	if !limit.IsPresent() {
 		p.raiseLimitToIDs(ids)
 	}
-	if plan := &p.query.Plan; sources.IsPresent() && len(plan.Sources) == 0 {
+	if plan := &p.query.Plan; p.needsDiagnosis() {
+		plan.Diagnosis = query.Diagnosis{IsSet: true, FilterCount: len(plan.Filters), MatchesNoSource: sources.IsPresent() && len(plan.Sources) == 0}
+	} else if sources.IsPresent() && len(plan.Sources) == 0 {
 		plan.HasIDs, plan.IDs = true, plan.IDs[:0] // Matches nothing, and needs no shard.
 	}
 	p.readFields(fields)
 	p.readPageAfter(pageAfter)
-	p.readCursor(cursor)
 	p.readSimilarity(similarity)
+	p.readCount(count)
+	p.readCursor(cursor)
 	p.readRerank(reranking, pageAfter)
 	if p.err != nil {
 		return nil, p.err
@@ -132,7 +142,7 @@ func (p *QueryParser) resetQuery() {
 			IDs: plan.IDs[:0], ExcludedLists: plan.ExcludedLists[:0], Fields: plan.Fields[:0],
 			Caps: query.Caps{GroupHits: plan.Caps.GroupHits[:0]}, Projection: projection, Draw: query.Draw{Filters: plan.Draw.Filters[:0]},
 		},
-		Rerank: reranking, ExploredPositions: p.query.ExploredPositions[:0],
+		Rerank: reranking, ExploredPositions: p.query.ExploredPositions[:0], filterEnds: p.query.filterEnds[:0],
 		Limit:    api.DefaultLimit,
 		Deadline: api.DefaultDeadline,
 		Viewer:   storageapi.ViewerLookup{Fields: p.query.Viewer.Fields[:0]},
@@ -255,6 +265,9 @@ func (p *QueryParser) readIDs(list jsontree.Value) {
 	}
 	for _, id := range list.Elements {
 		plan.IDs = append(plan.IDs, p.readID(id))
+	}
+	if p.needsDiagnosis() {
+		p.query.DiagnosedIDs = slices.Clone(plan.IDs)
 	}
 	slices.SortFunc(plan.IDs, bytes.Compare)
 	plan.IDs = slices.CompactFunc(plan.IDs, bytes.Equal)

@@ -171,8 +171,10 @@ func checkAnswerDetails(p page, cluster *localcluster.Cluster) {
 	caption := strings.Repeat("long ", 60) + "end"
 	assertion.RequireNoError(p.t, clustertest.NewClient(p.t, cluster, "a").Write(p.t.Context(), api.Op{Collection: "videos", ID: "long", Set: map[string]any{"caption": caption}}))
 	p.editRequest(`{"collection": "videos", "rank_profile": "top", "deadline_ms": 5000, "explain": true, "viewer": {"collection": "videos", "id": "nobody"},
-		"sources": [{"name": "everything"}], "text": "end"}`)
+		"sources": [{"name": "everything"}], "text": "end", "count": true, "ids": ["long", "unwritten"]}`)
 	p.runQueryUntil("The viewer was not found")
+	p.waitForText("#coverage", "Matches: 1.")
+	p.waitForText("#omitted", "not_found")
 	p.waitForText("#hits", "everything")
 	p.waitForText("#explain", "a-storage-")
 	p.waitForText("#hits", caption)

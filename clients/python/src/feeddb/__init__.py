@@ -1,6 +1,6 @@
 """Client for feeddb, a sharded multi-region database for ranked feeds and search."""
 
-from ._answers import Answer, Coverage, Entity, Hit, WriteResult
+from ._answers import Answer, Count, Coverage, Entity, Hit, Omission, WriteResult
 from ._batch import Batch
 from ._client import Client
 from ._errors import AmbiguousReuseError, ApiError, DegradedError, FeedDBError, TransportError, WriteError, WriteFailure
@@ -36,6 +36,7 @@ __all__ = [
     "ApiError",
     "Batch",
     "Client",
+    "Count",
     "Coverage",
     "DecayedIncrement",
     "DecayedValue",
@@ -49,6 +50,7 @@ __all__ = [
     "Field",
     "Filter",
     "Hit",
+    "Omission",
     "Op",
     "PageAfter",
     "Query",

@@ -41,6 +41,23 @@ class Hit:
 
 
 @dataclass(frozen=True, slots=True)
+class Count:
+    """The number of matches. Unless exact is true, value is an estimate or, with at_least, a lower bound."""
+
+    value: int
+    exact: bool
+    at_least: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Omission:
+    """The reason why one of the ids of a query is no hit, such as "not_found" or "filters[1]"."""
+
+    id: str
+    reason: str
+
+
+@dataclass(frozen=True, slots=True)
 class Answer:
     """The answer to a query. The hits are ordered by score descending, then by id, unless explored or spaced."""
 
@@ -54,6 +71,8 @@ class Answer:
     request_id: str | None = None  # The response's X-Request-Id, which the slow query log has too.
     approximate: bool | None = None  # With a similarity: False only if no better hit exists.
     similarity_used: bool | None = None  # With a similarity: False if the viewer has no vector or is missing.
+    count: Count | None = None  # If the query has count.
+    omitted: list[Omission] | None = None  # If the query has explain and ids.
 
 
 @dataclass(frozen=True, slots=True)
@@ -86,6 +105,7 @@ def parse_answer(body: dict[str, Any], request_id: str | None) -> Answer:
         )
         for hit in body["hits"]
     ]
+    count, omitted = body.get("count"), body.get("omitted")
     return Answer(
         parse_coverage(body),
         hits,
@@ -97,6 +117,8 @@ def parse_answer(body: dict[str, Any], request_id: str | None) -> Answer:
         request_id,
         approximate=body.get("approximate"),
         similarity_used=body.get("similarity_used"),
+        count=None if count is None else Count(count["value"], count["exact"], count.get("at_least", False)),
+        omitted=None if omitted is None else [Omission(entry["id"], entry["reason"]) for entry in omitted],
     )
 
 

@@ -235,6 +235,7 @@ class Query(TypedDict, total=False):
     stale: Literal["include", "exclude"]
     fields: list[str]
     include_deleted: bool
+    count: bool
     explain: bool
 
 

@@ -34,6 +34,10 @@ export interface QueryResponse<F = Fields> extends Coverage {
   similarity_used?: boolean;
   next_cursor?: string;
   took_ms: number;
+  /** Present if the query has count. */
+  count?: Count;
+  /** Present if the query has explain and ids: each id that is no hit, in their order. */
+  omitted?: Omission[];
   explain?: CallTrace[];
   /** The response's X-Request-Id, which the slow query log has too. */
   requestId?: string;
@@ -48,6 +52,32 @@ export interface Hit<F = Fields> {
   source?: string;
   /** True for a random hit at one of the positions of explore. */
   explored?: boolean;
+}
+
+/** The matches on the shards that are not missing, whatever the caps, the limit and the cursor. */
+export interface Count {
+  value: number;
+  /** False for an estimate, which is typically within 3%, and for a lower bound. */
+  exact: boolean;
+  /** True if the count did not finish, so that value is a lower bound. */
+  at_least?: boolean;
+}
+
+/** The first reason that applies, in this order. */
+export interface Omission {
+  id: string;
+  reason:
+    | "shard_missing"
+    | "not_found"
+    | "deleted"
+    | "excluded"
+    | `filters[${number}]`
+    | "text"
+    | "sources"
+    | "similarity"
+    | "rerank"
+    | "cap"
+    | "limit";
 }
 
 /** One call to a storage node. */

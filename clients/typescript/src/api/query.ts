@@ -28,6 +28,8 @@ export interface QueryRequest {
   fields?: readonly string[];
   /** Needs the write token. */
   include_deleted?: boolean;
+  /** Adds the number of matches. */
+  count?: boolean;
   explain?: boolean;
 }
 

@@ -51,12 +51,12 @@ func (f *counterFilters) recordRejection(filter *condition, store *entity.Store)
 		return
 	}
 	if f.rejectedCount++; f.rejectedCount == minCounterRejections {
-		f.scanNanoseconds = 1 + f.estimateScan(store)
+		f.scanNanoseconds = 1 + f.estimateScan(store, selectedSlotNanoseconds)
 	}
 }
 
-// estimateScan returns the cost of a scan, from a sample of its groups.
-func (f *counterFilters) estimateScan(store *entity.Store) (nanoseconds int) {
+// estimateScan returns the cost of a scan, from a sample of its groups. Each selected slot costs slotNanoseconds.
+func (f *counterFilters) estimateScan(store *entity.Store, slotNanoseconds float64) (nanoseconds int) {
 	groupCount := int(store.SlotCount()+entity.GroupSlots-1) / entity.GroupSlots
 	sampleCount := min(groupCount, sampledGroupCount)
 	findGroup := func(sample int) entity.Slot {
@@ -74,7 +74,7 @@ func (f *counterFilters) estimateScan(store *entity.Store) (nanoseconds int) {
 		}
 		nanoseconds += f.selector.CountBitmaps() * groupBitmapNanoseconds
 		if f.selector.ReadGroup(store, &selected, first) {
-			nanoseconds += simd.CountBits(selected[:]) * selectedSlotNanoseconds
+			nanoseconds += int(float64(simd.CountBits(selected[:])) * slotNanoseconds)
 		}
 	}
 	return nanoseconds * groupCount / max(sampleCount, 1)

@@ -48,11 +48,7 @@ func (s *searcher) newPlan(target *ranking.Segment, firstRank uint32) *segmentPl
 // openSegment plans a segment and queues its cursors.
 func (s *searcher) openSegment(plan *segmentPlan) {
 	plan.isOpen = true
-	s.timer.chargeTime(segmentNanoseconds + len(s.text.Terms)*lookupNanoseconds)
-	if !s.planText(plan) || !s.planFilters(plan, s.recordFilters) || !s.planFilters(plan, s.rowFilters) {
-		return
-	}
-	if !s.planResidualFilters(plan) {
+	if !s.planClauses(plan) {
 		return
 	}
 	if s.isComposed {
@@ -65,6 +61,15 @@ func (s *searcher) openSegment(plan *segmentPlan) {
 	} else {
 		s.queueSources(plan)
 	}
+}
+
+// planClauses adds the clauses of the text and the filters, and reports whether anything can match.
+func (s *searcher) planClauses(plan *segmentPlan) bool {
+	s.timer.chargeTime(segmentNanoseconds + len(s.text.Terms)*lookupNanoseconds)
+	if !s.planText(plan) || !s.planFilters(plan, s.recordFilters) || !s.planFilters(plan, s.rowFilters) {
+		return false
+	}
+	return s.planResidualFilters(plan)
 }
 
 // addClause adds a clause whose lists are complete, and reports whether anything can still match.

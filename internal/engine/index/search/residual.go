@@ -6,6 +6,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/segment"
+	"github.com/feeddb/feeddb/internal/engine/text"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
@@ -30,6 +31,28 @@ func (s *searcher) resolveResidualFilter(planned *query.Condition) (resolved res
 	return resolved
 }
 
+// addSourceFilter requires one of sources, for a search that needs no boosts. It reports whether anything can match.
+func (s *searcher) addSourceFilter(sources []query.Source) bool {
+	var filter residualFilter
+	for index := range sources {
+		if sources[index].Operator == query.OperatorAll {
+			return true
+		}
+		resolved := s.resolveCondition(&sources[index].Condition, 0)
+		if resolved.operator == query.OperatorText {
+			resolved.text = new(text.Query)
+			s.analyzer.ParseQuery(s.store.Secret, resolved.text, sources[index].Text)
+		}
+		if !resolved.matchesNothing() {
+			filter = append(filter, []condition{resolved})
+		}
+	}
+	if len(filter) > 0 {
+		s.residualFilters = append(s.residualFilters, filter)
+	}
+	return len(filter) > 0 || len(sources) == 0
+}
+
 func (s *searcher) passesResidualFilter(filter residualFilter, words []uint64, record entity.Record) bool {
 	isUnmet := func(c condition) bool { return !s.meetsCondition(&c, words, record) }
 	return slices.ContainsFunc(filter, func(alternative []condition) bool { return !slices.ContainsFunc(alternative, isUnmet) })
@@ -40,6 +63,8 @@ func (s *searcher) meetsCondition(c *condition, words []uint64, record entity.Re
 	switch {
 	case c.operator == query.OperatorExists, c.operator == query.OperatorNotExists:
 		return !s.timer.chargeTime(lookupNanoseconds) && c.field.HasValue(words, record) == (c.operator == query.OperatorExists)
+	case c.operator == query.OperatorText:
+		return s.containsText(record, c.field.ID, c.text)
 	case c.field.IsFixedWidth():
 		return !s.timer.chargeTime(lookupNanoseconds) && c.matchesWords(words)
 	default:
@@ -58,9 +83,12 @@ func (s *searcher) planResidualFilters(plan *segmentPlan) bool {
 		}
 		union := s.newClause(false)
 		for _, alternative := range filter {
-			if listed := s.findListedCondition(plan, alternative); listed.field.HasTerms() {
+			switch listed := s.findListedCondition(plan, alternative); {
+			case listed.text != nil:
+				union.lists = appendShortestList(union.lists, plan, listed.text)
+			case listed.field.HasTerms():
 				s.finder.addTermLists(union, plan, listed)
-			} else {
+			default:
 				for bucket := range s.findBuckets(plan, listed) {
 					union.lists = append(union.lists, bucket.List())
 				}
@@ -73,6 +101,21 @@ func (s *searcher) planResidualFilters(plan *segmentPlan) bool {
 	return true
 }
 
+// appendShortestList appends the list of the rarest of words, which has at least one term, unless the segment lacks one of them.
+func appendShortestList(lists []segment.List, plan *segmentPlan, words *text.Query) []segment.List {
+	var rarest *segment.Term
+	for _, word := range words.Terms {
+		term := plan.segment.FindTerm(entity.TermKey(entity.TextField, word))
+		if term == nil {
+			return lists
+		}
+		if rarest == nil || plan.segment.CountRanks(term) < plan.segment.CountRanks(rarest) {
+			rarest = term
+		}
+	}
+	return append(lists, plan.segment.List(rarest))
+}
+
 // isWorthAClause is false if buckets would hold over a quarter of the ranks, because a page then ends after few candidates.
 func (s *searcher) isWorthAClause(plan *segmentPlan, filter residualFilter) bool {
 	lookupCount, bucketRankCount := plan.lookupCount, 0
@@ -80,6 +123,8 @@ func (s *searcher) isWorthAClause(plan *segmentPlan, filter residualFilter) bool
 		switch listed := s.findListedCondition(plan, alternative); {
 		case listed == nil:
 			return false
+		case listed.text != nil:
+			lookupCount += len(listed.text.Terms)
 		case listed.field.HasTerms():
 			lookupCount += listed.keys.Len()
 		default:
@@ -98,6 +143,8 @@ func (s *searcher) findListedCondition(plan *segmentPlan, conditions []condition
 	for index := range conditions {
 		switch candidate := &conditions[index]; {
 		case candidate.operator == query.OperatorIn && candidate.field.HasTerms():
+			return candidate
+		case candidate.text != nil && len(candidate.text.Terms) > 0:
 			return candidate
 		case s.hasBuckets(plan, candidate):
 			listed = candidate

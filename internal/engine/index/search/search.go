@@ -194,7 +194,7 @@ func (s *searcher) prepareSearch(limit int) bool {
 	s.top.reset(s.store, s.limit, minScore, s.maxBonus)
 	s.resetRows(s.layout, &s.scorer)
 	s.slots, s.candidateCount, s.rejectedCount = s.slots[:0], 0, 0
-	s.isComposed = s.plan.IsComposed()
+	s.isComposed = s.plan.IsComposed() && !s.plan.Counting.IsSet() // A count has no scores to compose.
 	if s.isComposed {
 		return s.prepareGroups() && s.prepareFilters()
 	}

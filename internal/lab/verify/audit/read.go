@@ -53,6 +53,12 @@ func (a *auditor) checkRead(event *history.Event) {
 	a.report.ReadsWithStale += min(1, len(r.StaleShards))
 	a.countTopTierUse(r)
 	candidates := a.listCandidates(r)
+	if r.request.Count {
+		a.checkCount(r, candidates)
+	}
+	if r.Omitted != nil {
+		a.checkOmissions(r)
+	}
 	switch {
 	case r.hasPageSteps():
 		candidates = a.checkPageSteps(r, candidates)

@@ -28,6 +28,8 @@ const (
 	MissingHits        Check = "missing_hits"
 	AnswerFormat       Check = "answer_format"
 	Ranking            Check = "ranking"
+	Counts             Check = "counts"
+	Omissions          Check = "omissions"
 	Weights            Check = "weights"
 	Agreement          Check = "agreement"
 	SchemaFork         Check = "schema_fork"
@@ -52,7 +54,7 @@ const (
 // SafetyChecks and TimingChecks together list every Check.
 var (
 	SafetyChecks = []Check{Durability, Freshness, LagBound, ExactlyOnce, RefusedOps, RefusalCause, Atomicity, WriteOrder, Deletion,
-		Expiry, Retention, CollectionDeletion, MissingHits, AnswerFormat, Ranking, Weights, Agreement, SchemaFork, SchemaRefusal, Recovery}
+		Expiry, Retention, CollectionDeletion, MissingHits, AnswerFormat, Ranking, Counts, Omissions, Weights, Agreement, SchemaFork, SchemaRefusal, Recovery}
 	TimingChecks = []Check{Deadline, FalseMissing, FalseStale, CatchUp, WriteAvailability, ReadYourWrites, ConvergenceTime,
 		SchemaRefusalTime, SchemaVisibility, OutdatedProfile}
 )

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/lab/verify/history"
@@ -32,6 +33,21 @@ func (c *Clients) readEntities(ctx context.Context, random *rand.Rand, target ro
 		}
 	case 3:
 		request.Limit = shortLimit
+	}
+	c.sendQuery(ctx, target, c.addQueryOptions(random, request), false)
+}
+
+// countEntities counts a group whose page is full, or asks why some ids are not in a short page.
+func (c *Clients) countEntities(ctx context.Context, random *rand.Rand, target router) {
+	request := newGroupQuery(c.entities.pickNumber(random), PickElement(random, deadlinesMS))
+	request.Limit, request.Count = 1+random.IntN(shortLimit), true
+	if random.IntN(2) == 0 {
+		request.Sources = nil
+		for len(request.IDs) < idsPerQuery {
+			if id := formatEntityID(c.entities.pickNumber(random)); !slices.Contains(request.IDs, id) {
+				request.IDs = append(request.IDs, id)
+			}
+		}
 	}
 	c.sendQuery(ctx, target, c.addQueryOptions(random, request), false)
 }

@@ -111,6 +111,7 @@ func (c *Clients) Start(ctx context.Context) (stop func()) {
 	startClients(1, 4*readInterval, c.scrollExploredPages)
 	startClients(1, weightsInterval, c.writeWeights)
 	startClients(1, 3*readInterval, c.exerciseWeights)
+	startClients(1, 3*readInterval, c.countEntities)
 	return func() {
 		cancel()
 		clients.Wait()

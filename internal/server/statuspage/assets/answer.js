@@ -20,6 +20,7 @@ export function runQuery(body) {
   clearError("#query-error");
   setText("#coverage", "Running…", "notice muted");
   fillTable("#hits", [], []);
+  fillTable("#omitted", [], []);
   fillTable("#explain", [], []);
   callRouter("v1/query", body).then((answer) => {
     if (runNumber === runCount) renderAnswer(answer);
@@ -38,7 +39,7 @@ export function renderAnswerAge() {
 function renderAnswer(answer) {
   answeredAtMS = performance.now();
   renderAnswerAge();
-  const summary = `${formatCount(answer.hits.length, "hit")} in ${formatNumber(answer.took_ms)} ms.${describeViewer(answer)}`;
+  const summary = `${formatCount(answer.hits.length, "hit")} in ${formatNumber(answer.took_ms)} ms.${describeCount(answer)}${describeViewer(answer)}`;
   if (answer.degraded) {
     const lag = answer.stale_shards.length > 0 ? ` Maximum lag: ${formatLag(answer.max_lag_ms)}.` : "";
     const shards = `Missing shards: ${formatShards(answer.missing_shards)}. Stale shards: ${formatShards(answer.stale_shards)}.`;
@@ -50,8 +51,17 @@ function renderAnswer(answer) {
   const fieldNames = listKeys(answer.hits.map((hit) => hit.fields));
   fillTable("#hits", ["id", "score", "shard", ...hitKeys, ...fieldNames], answer.hits.map((hit) =>
     [hit.id, formatScore(hit.score), `${hit.shard}`, ...formatValues(hit, hitKeys), ...formatValues(hit.fields, fieldNames)]));
+  const omitted = answer.omitted ?? [];
+  fillTable("#omitted", omitted.length > 0 ? ["omitted id", "reason"] : [], omitted.map(({ id, reason }) => [id, reason]));
   const callKeys = listKeys(answer.explain ?? []);
   fillTable("#explain", callKeys, (answer.explain ?? []).map((call) => formatValues(call, callKeys)));
+}
+
+/** @param {Answer} answer */
+function describeCount({ count }) {
+  if (count === undefined) return "";
+  const estimatePrefix = count.exact ? "" : "about ";
+  return ` Matches: ${count.at_least ? "at least " : estimatePrefix}${count.value.toLocaleString("en")}.`;
 }
 
 /** @param {Answer} answer */

@@ -17,6 +17,7 @@ import { parseJSON } from "./json.js";
  * @typedef {{id: string, shard: number, score: number, fields: Record<string, unknown>}} Hit Optional keys may follow.
  * @typedef {{hits: Hit[], degraded: boolean, missing_shards: number[], stale_shards: number[],
  *   max_lag_ms: number, reasons: string[], took_ms: number, viewer_found?: boolean, viewer_missing: boolean,
+ *   count?: {value: number, exact: boolean, at_least?: boolean}, omitted?: {id: string, reason: string}[],
  *   explain?: Record<string, unknown>[]}} Answer
  * @typedef {"running" | "cut_off" | "paused" | "exited"} ProcessState
  * @typedef {{faults: string[], nodes: Record<string, ProcessState>}} LocalState
