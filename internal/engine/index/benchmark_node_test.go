@@ -35,11 +35,15 @@ type benchmarkNode struct {
 }
 
 func newBenchmarkNode(b *testing.B, definition api.Schema) *benchmarkNode {
+	return newBenchmarkNodeWith(b, definition, Options{ShardCount: benchmarkShardCount})
+}
+
+func newBenchmarkNodeWith(b *testing.B, definition api.Schema, options Options) *benchmarkNode {
 	generator, err := workload.New(workload.Config{Seed: 1, ItemCount: *benchmarkItems, Epoch: time.Unix(1_800_000_000, 0)})
 	if err != nil {
 		b.Fatal(err)
 	}
-	node := &benchmarkNode{fixture: newFixture(b, definition, Options{ShardCount: benchmarkShardCount}), Workload: generator, nextUpload: generator.FirstUpload()}
+	node := &benchmarkNode{fixture: newFixture(b, definition, options), Workload: generator, nextUpload: generator.FirstUpload()}
 	node.counters = [3]schema.FieldID{node.findField("views"), node.findField("likes"), node.findField("hides")}
 	for id := 0; id < benchmarkShardCount; id += *benchmarkNodes {
 		node.shards.Add(shard.ID(id))

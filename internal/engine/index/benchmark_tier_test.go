@@ -9,11 +9,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/base/hugepages"
+	"github.com/feeddb/feeddb/internal/engine/index/livehead"
 	"github.com/feeddb/feeddb/internal/lab/workload"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 var tierViewerCount = flag.Int("viewers", 20_000, "number of viewers whose feeds BenchmarkTopTier runs")
+
+var liveHeadMiB = flag.Int("live-head-mib", 40, "memory of the live heads of BenchmarkTopTier")
 
 // tierItemCount is the number of standard items in a router's top tier of the default size.
 const tierItemCount = 215_000
@@ -26,7 +30,8 @@ type benchmarkTier struct {
 }
 
 func newBenchmarkTier(b *testing.B) *benchmarkTier {
-	t := &benchmarkTier{benchmarkNode: newBenchmarkNode(b, workload.ItemSchema()), tailCounters: map[uint32]workload.Counters{}}
+	options := Options{ShardCount: benchmarkShardCount, HasFewWriters: true, LiveHeads: livehead.NewBudget(*liveHeadMiB << 20)}
+	t := &benchmarkTier{benchmarkNode: newBenchmarkNodeWith(b, workload.ItemSchema(), options), tailCounters: map[uint32]workload.Counters{}}
 	t.shards = shard.FullSet(benchmarkShardCount)
 	scores, items := make([]float64, t.ItemCount), make([]uint32, 0, tierItemCount)
 	for item := range uint32(len(scores)) {
@@ -110,7 +115,13 @@ func BenchmarkTopTier(b *testing.B) {
 			}
 		}
 	}
-	runSecond() // Heads grow meanwhile.
+	for range 4 { // Heads grow meanwhile.
+		runSecond()
+		tier.index.maintain()
+	}
+	if collapser := hugepages.NewCollapser(); collapser != nil { // As in a busy router.
+		collapser.CollapsePages(time.Now())
+	}
 	feedMeter, searchMeter, periodTimes, periodStart = queryMeter{}, queryMeter{}, nil, 0
 	for b.Loop() {
 		runSecond()
@@ -119,5 +130,6 @@ func BenchmarkTopTier(b *testing.B) {
 	searchMeter.report(b, "search-")
 	slices.Sort(periodTimes) // A router falls behind in its slowest periods.
 	b.ReportMetric(float64(periodTimes[len(periodTimes)*98/100].Microseconds()/(roundsPerPeriod*feedsPerRound)), "slow-period-feed-cpu-µs")
+	b.ReportMetric(float64(tier.index.liveHeads.UsedBytes()>>20), "live-head-MiB")
 	b.ReportMetric(float64(len(feeds)), "viewers")
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/engine/index/livehead"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
@@ -80,6 +81,9 @@ func (c *movingCollection) checkConcurrentSearch(random *rand.Rand) error {
 		return score
 	}
 	c.repeatSearch(plan, c.newScope(1), pick(random, 0, 8))
+	if c.index.liveHeads != nil {
+		c.demandLiveHead(plan, scope)
+	}
 	var lowestScores [movingEntityCount]float64
 	for number := range lowestScores {
 		lowestScores[number] = computeScore(number, c.acknowledgedViews[number].Load())
@@ -112,20 +116,24 @@ func (c *movingCollection) checkConcurrentSearch(random *rand.Rand) error {
 }
 
 func TestSearchIsExactUnderConcurrentWrites(t *testing.T) {
-	t.Run("many segments", func(t *testing.T) { searchUnderConcurrentWrites(t, 1500, nil) })
-	t.Run("long-lived heads", func(t *testing.T) { searchUnderConcurrentWrites(t, 0, nil) })
+	t.Run("many segments", func(t *testing.T) { searchUnderConcurrentWrites(t, Options{MaxSegmentEntities: 1500}, nil) })
+	t.Run("long-lived heads", func(t *testing.T) { searchUnderConcurrentWrites(t, Options{}, nil) })
+	t.Run("live heads", func(t *testing.T) {
+		searchUnderConcurrentWrites(t, Options{LiveHeads: livehead.NewBudget(liveHeadTestBytes)}, nil)
+	})
 	// No entity has a quality, so this divisor changes no score.
 	t.Run("logarithmic sums", func(t *testing.T) {
-		searchUnderConcurrentWrites(t, 1500, &api.Divisor{Weights: map[string]float64{"quality": 1}, Prior: 1})
+		searchUnderConcurrentWrites(t, Options{MaxSegmentEntities: 1500}, &api.Divisor{Weights: map[string]float64{"quality": 1}, Prior: 1})
 	})
 }
 
-func searchUnderConcurrentWrites(t *testing.T, maxSegmentEntities int, divisor *api.Divisor) {
+func searchUnderConcurrentWrites(t *testing.T, options Options, divisor *api.Divisor) {
 	definition := newTestSchema()
 	definition.RankProfiles["top"] = api.RankProfile{Weights: map[string]float64{"views": 1}, DivideBy: divisor}
 	delete(definition.RankProfiles, "hot")
 	delete(definition.RankProfiles, "newest")
-	f := newFixture(t, definition, Options{ShardCount: 8, MaxSegmentEntities: maxSegmentEntities})
+	options.ShardCount = 8
+	f := newFixture(t, definition, options)
 	c := &movingCollection{fixture: f, views: f.findField("views"), hides: f.findField("hides"), topics: f.findField("topics"), caption: f.findField("caption")}
 	for number := range movingEntityCount {
 		c.replaceEntity(fmt.Sprint(number), number, 0, "")

@@ -19,11 +19,13 @@ type headFixture struct {
 
 const headEntityCount = 24_000
 
-func newHeadFixture(t *testing.T) *headFixture {
+func newHeadFixture(t *testing.T) *headFixture { return newHeadFixtureWith(t, Options{ShardCount: 4}) }
+
+func newHeadFixtureWith(t *testing.T, options Options) *headFixture {
 	definition := newTestSchema()
 	delete(definition.RankProfiles, "hot")
 	delete(definition.RankProfiles, "newest")
-	f := &headFixture{fixture: newFixture(t, definition, Options{ShardCount: 4}), Rand: rand.New(rand.NewPCG(1, 2))}
+	f := &headFixture{fixture: newFixture(t, definition, options), Rand: rand.New(rand.NewPCG(1, 2))}
 	f.definition = head.Definition{
 		Filters:      []head.Filter{{Field: f.findField("language"), Keys: f.newKeywordList("0")}},
 		SourceFields: []schema.FieldID{f.findField("creator"), f.findField("topics")},

@@ -14,6 +14,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/engine/index/livehead"
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
 	"github.com/feeddb/feeddb/internal/engine/index/search"
 	"github.com/feeddb/feeddb/internal/engine/index/segment"
@@ -42,6 +43,8 @@ type Options struct {
 	MaxSegmentEntities int
 	// HasFewWriters saves about 3 MiB in a small index. More than a few concurrent writers then wait for each other.
 	HasFewWriters bool
+	// LiveHeads, if not nil, lets frequent searches have live heads within it. Those suit an index with few writers.
+	LiveHeads *livehead.Budget
 }
 
 // Index is the in-memory index of one collection. It is safe for concurrent use,
@@ -51,6 +54,7 @@ type Index struct {
 	rankings  *ranking.Group
 	profiles  atomic.Pointer[[]*indexedProfile] // A writer loads it under the entity's lock.
 	watchers  watchers
+	liveHeads *livehead.Budget
 	isClosed  atomic.Bool
 	isRetired atomic.Bool
 
@@ -98,6 +102,7 @@ func newUnranked(collection *schema.Collection, options Options, fieldCounts []i
 	}
 	index := &Index{store: entity.NewStore(collection.Fields, shard.Hasher{Secret: options.Secret, ShardCount: options.ShardCount}, options.ScratchDirectory, fieldCounts...), collection: collection}
 	index.rankings = ranking.NewGroup(cmp.Or(options.MaxSegmentEntities, segment.MaxLength))
+	index.liveHeads = options.LiveHeads
 	index.profiles.Store(new([]*indexedProfile))
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
@@ -179,6 +184,9 @@ func (x *Index) searchHits(plan *query.Plan, scope *query.Scope, hits *query.Hit
 
 func (x *Index) searchVisible(plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
 	if profile := x.findRanking(&plan.Profile); profile != nil {
+		if profile.liveHeads.Search(plan, scope, hits) {
+			return nil
+		}
 		return search.Run(x.store, profile.Ranking, &profile.heads, plan, scope, hits)
 	}
 	if !plan.HasIDs && !x.shouldScan(&plan.Profile) {
@@ -197,6 +205,7 @@ func (x *Index) maintain() {
 	for _, profile := range *x.profiles.Load() {
 		profile.Maintain()
 		profile.heads.Maintain()
+		profile.liveHeads.Maintain()
 	}
 	for _, store := range x.listEntityStores() {
 		store.WaitForWriters()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/offheap"
 	"github.com/feeddb/feeddb/internal/engine/index/head"
+	"github.com/feeddb/feeddb/internal/engine/index/livehead"
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
 	"github.com/feeddb/feeddb/internal/engine/index/search"
 	"github.com/feeddb/feeddb/internal/model/query"
@@ -33,8 +34,14 @@ const (
 type indexedProfile struct {
 	*ranking.Ranking
 	heads      head.Cache
+	liveHeads  *livehead.Set
 	wasUsed    atomic.Bool   // A search has used it since the last maintenance.
 	unusedTime time.Duration // Guarded by Index.mutex.
+}
+
+func (p *indexedProfile) close() {
+	p.Ranking.Close()
+	p.liveHeads.Close()
 }
 
 func (p *indexedProfile) hasDefinition(definition *schema.RankProfile) bool {
@@ -205,6 +212,7 @@ func (x *Index) addProfiles(inBackground bool) {
 // addProfile makes writers use a new ranking, which lacks the existing entities.
 func (x *Index) addProfile(definition schema.RankProfile) *indexedProfile {
 	added := &indexedProfile{Ranking: ranking.New(x.store, definition, x.rankings)}
+	added.liveHeads = livehead.NewSet(x.store, added.Ranking, x.liveHeads)
 	added.BeforePublish = func(view *ranking.View) {
 		added.heads.PrepareHeads(func(definition *head.Definition, length int) *head.Head {
 			return search.BuildHead(head.Source{Store: x.store, Ranking: added.Ranking, View: view}, definition, length)
@@ -230,7 +238,7 @@ func (x *Index) removeProfiles(shouldRemove func(*indexedProfile) bool) {
 	x.profiles.Store(&kept)
 	x.store.WaitForWriters()
 	for _, profile := range removed {
-		x.closing.Go(profile.Close)
+		x.closing.Go(profile.close)
 	}
 }
 

@@ -31,6 +31,7 @@ type writer struct {
 	change    ranking.Change
 	encoded   entity.Record
 	unflushed []*indexedProfile
+	unapplied []*indexedProfile // Those whose live heads have many pending changes.
 }
 
 var writerPool = sync.Pool{New: func() any { return new(writer) }}
@@ -55,8 +56,20 @@ func (w *writer) finish() {
 	for _, profile := range w.unflushed {
 		profile.Flush()
 	}
-	w.unflushed = w.unflushed[:0]
+	for _, profile := range w.unapplied {
+		profile.liveHeads.ApplyChanges()
+	}
+	w.unflushed, w.unapplied = w.unflushed[:0], w.unapplied[:0]
 	writerPool.Put(w)
+}
+
+// notifyLiveHeads follows each change of the row.
+func (w *writer) notifyLiveHeads(isReplaced bool) {
+	for _, profile := range w.profiles {
+		if profile.liveHeads.RecordWrite(w.handle.Slot, isReplaced) {
+			w.unapplied = append(w.unapplied, profile)
+		}
+	}
 }
 
 // writeCounters stores a change that differs from the previous state only in counters.
@@ -69,6 +82,7 @@ func (w *writer) writeCounters() {
 		}
 	}
 	w.watchers.recordWrite(&w.handle, false)
+	w.notifyLiveHeads(false)
 }
 
 // changesOnlyCounters compares the encoded values with the previous state of an entity that exists.
@@ -118,6 +132,7 @@ func (x *Index) put(bulk *BulkLoad, id []byte, values []schema.Value, blobs []Bl
 	x.watchers.recordWrite(&w.handle, true)
 	w.handle.Replace(change.Layout, change.Words, change.Record)
 	x.watchers.recordWrite(&w.handle, true)
+	w.notifyLiveHeads(true)
 }
 
 // AddToCounters atomically adds deltas to the counters of id, and does nothing for an unknown id.
@@ -175,11 +190,12 @@ func isSaturated(total int64) bool { return total == math.MaxInt64 || total == m
 
 // Remove deletes id, if the index holds it.
 func (x *Index) Remove(id []byte) {
-	handle := x.store.Lock(id)
-	defer handle.Unlock()
-	if handle.Exists {
-		handle.Remove()
-		x.watchers.recordRemoval(&handle, id)
+	w := x.beginWrite(id)
+	defer w.finish()
+	if w.handle.Exists {
+		w.handle.Remove()
+		x.watchers.recordRemoval(&w.handle, id)
+		w.notifyLiveHeads(true)
 	}
 }
 

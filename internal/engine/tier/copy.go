@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/engine/index"
+	"github.com/feeddb/feeddb/internal/engine/index/livehead"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
@@ -27,6 +28,7 @@ type Copy struct {
 	// generation rises before the entities of any shard stop being what an earlier view says.
 	generation atomic.Uint64
 	proofRates proofRates
+	liveHeads  *livehead.Budget
 	// indexMutex is read-locked while a Follower writes to the indexes, and locked while one is dropped. It precedes mutex.
 	indexMutex sync.RWMutex
 
@@ -48,7 +50,7 @@ type collections struct {
 
 // NewCopy returns an empty Copy.
 func NewCopy(options CopyOptions) *Copy {
-	c := &Copy{CopyOptions: options}
+	c := &Copy{CopyOptions: options, liveHeads: livehead.NewBudget(options.SizeBytes / 2)}
 	c.collections.Store(&collections{catalog: new(schema.Catalog)})
 	return c
 }
@@ -97,7 +99,7 @@ func (c *Copy) ensureIndex(id schema.CollectionID) error {
 	if definition == nil {
 		return fmt.Errorf("collection %d is not in catalog version %d", id, next.catalog.Version)
 	}
-	created, err := index.New(definition, index.Options{ShardCount: c.ShardCount, Secret: next.catalog.Secret, ScratchDirectory: c.ScratchDirectory, HasFewWriters: true})
+	created, err := index.New(definition, index.Options{ShardCount: c.ShardCount, Secret: next.catalog.Secret, ScratchDirectory: c.ScratchDirectory, HasFewWriters: true, LiveHeads: c.liveHeads})
 	if err == nil {
 		next.indexes[id], next.minCatalogVersion = created, max(next.minCatalogVersion, definition.ClearedVersion)
 		c.collections.Store(&next)

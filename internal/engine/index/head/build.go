@@ -82,25 +82,15 @@ func (r *Run) copyEntry(source *Run, index int) {
 }
 
 func (c *copier) appendTerms() {
-	c.keys = c.keys[:0]
-	for _, field := range c.head.definition.SourceFields {
-		start := len(c.keys)
-		c.keys = c.layout.Fields[field].AppendKeys(c.keys, c.row.Words, c.Store.Record(c.row.Record))
-		for index := start; index < len(c.keys); index++ {
-			c.keys[index] = entity.TermKey(field, c.keys[index])
-		}
-	}
+	c.keys = c.head.definition.AppendTerms(c.keys[:0], c.layout, c.row.Words, c.Store.Record(c.row.Record))
 	c.terms.appendList(c.keys...)
 }
 
 // appendTemplate appends the template of the row's Copy and completes values, if the template is small enough.
 func (c *copier) appendTemplate(values *Copy) {
-	record, fields, start := c.Store.Record(c.row.Record), c.head.definition.OutputFields, len(c.run.copies)
-	if len(record) > maxTemplateBytes && c.layout.MeasureBodies(fields, record) > maxTemplateBytes {
-		return
-	}
-	if copies := c.layout.AppendTemplate(c.run.copies, fields, &c.row, record); len(copies)-start <= maxTemplateBytes {
-		c.run.copies, values.Record = copies, c.row.Record
+	start := len(c.run.copies)
+	if c.run.copies = c.head.definition.AppendTemplate(c.run.copies, c.layout, &c.row, c.Store.Record(c.row.Record)); len(c.run.copies) > start {
+		values.Record = c.row.Record
 	}
 }
 
@@ -219,14 +209,9 @@ func (h *Head) listNewEntries(view *ranking.View, end ranking.Sequence) (added [
 	return added, end
 }
 
-func (c *copier) passesFilters() bool {
-	for _, filter := range c.head.definition.Filters {
-		c.keys = c.layout.Fields[filter.Field].AppendKeys(c.keys[:0], c.row.Words, c.Store.Record(c.row.Record))
-		if !slices.ContainsFunc(c.keys, filter.Keys.Contains) {
-			return false
-		}
-	}
-	return true
+func (c *copier) passesFilters() (passes bool) {
+	passes, c.keys = c.head.definition.PassesFilters(c.layout, c.row.Words, c.Store.Record(c.row.Record), c.keys)
+	return passes
 }
 
 // combineDelta returns the copier's entries, and those of the Delta of previous whose slots are not in the

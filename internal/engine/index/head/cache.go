@@ -2,14 +2,10 @@ package head
 
 import (
 	"bytes"
-	"encoding/binary"
 	"hash/maphash"
-	"slices"
 	"sync/atomic"
 
-	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
-	"github.com/feeddb/feeddb/internal/model/query"
 	"golang.org/x/sys/cpu"
 )
 
@@ -72,26 +68,9 @@ type CacheEntry struct {
 
 var keySeed = maphash.MakeSeed()
 
-func (d *Definition) appendKey(key []byte) []byte {
-	key = query.AppendIndexes(query.AppendIndexes(key, d.SourceFields), d.OutputFields)
-	key = append(codec.AppendBool(key, d.HasValueField), byte(d.ValueField))
-	for _, filter := range d.Filters {
-		key = codec.AppendBytes(binary.LittleEndian.AppendUint16(key, uint16(filter.Field)), filter.Keys)
-	}
-	return key
-}
-
-func (d *Definition) clone() Definition {
-	cloned := Definition{slices.Clone(d.Filters), slices.Clone(d.SourceFields), slices.Clone(d.OutputFields), d.ValueField, d.HasValueField}
-	for index := range cloned.Filters {
-		cloned.Filters[index].Keys = slices.Clone(d.Filters[index].Keys)
-	}
-	return cloned
-}
-
 // FindEntry returns the entry of definition, which it adds if there is room, or nil.
 func (c *Cache) FindEntry(definition *Definition) *CacheEntry {
-	key := definition.appendKey(make([]byte, 0, 128))
+	key := definition.AppendKey(make([]byte, 0, 128))
 	var vacant *atomic.Pointer[CacheEntry]
 	for probe, hash := uint64(0), maphash.Bytes(keySeed, key); probe < maxProbes; probe++ {
 		position := &c.entries[(hash+probe)%cacheCapacity]
@@ -105,7 +84,7 @@ func (c *Cache) FindEntry(definition *Definition) *CacheEntry {
 		}
 	}
 	if vacant != nil {
-		added := &CacheEntry{key: bytes.Clone(key), cache: c, Definition: definition.clone()}
+		added := &CacheEntry{key: bytes.Clone(key), cache: c, Definition: definition.Clone()}
 		if added.length.Store(minLength); vacant.CompareAndSwap(nil, added) {
 			return added
 		}

@@ -12,26 +12,8 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
 	"github.com/feeddb/feeddb/internal/engine/index/segment"
-	"github.com/feeddb/feeddb/internal/model/query"
-	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
-
-// Definition is what the searches that share a head have in common.
-type Definition struct {
-	Filters      []Filter
-	SourceFields []schema.FieldID // Ascending. Each has terms.
-	OutputFields []schema.FieldID
-	// If HasValueField is set, each copy has the result of entity.Field.ComputeValueKey for the keyword field ValueField.
-	ValueField    schema.FieldID
-	HasValueField bool
-}
-
-// Filter accepts the entities whose field has one of Keys.
-type Filter struct {
-	Field schema.FieldID
-	Keys  query.KeyList
-}
 
 // Head is immutable. It belongs to the views that have the same segments.
 //

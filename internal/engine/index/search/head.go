@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxHeadFilterKeys is the length of the longest list of a filter that a head applies.
-	maxHeadFilterKeys = 4
+	maxHeadFilterKeys = head.MaxFilterKeys
 	// overflowNanoseconds is the cost of the cache misses with which a search goes on to the segments.
 	overflowNanoseconds = 30_000
 	// composedCostFactor corrects the estimated costs for a composed plan, whose sources the segments match row by row.
