@@ -21,7 +21,7 @@ func (w *writer) GetClearingRole(id shard.ID) (isAssigned, isReady bool) {
 	state := &replica.reclaim
 	isSynchronized := state.horizon != 0 && state.horizonEpoch == layout.Epoch && len(layout.Retired)+len(layout.Former) == 0
 	hasAppliedOwnOps := state.clearingStream == nil || state.clearingStream.applied >= state.clearingEnd
-	canWrite := replica.isInService() && w.hasReachablePair(replica)
+	canWrite := replica.isInService() && w.hasReachablePair(replica) && !replica.isStoreAheadOfLog()
 	return true, isSynchronized && hasAppliedOwnOps && canWrite
 }
 

@@ -16,6 +16,7 @@ type committer struct {
 	timekeeper   *timekeeper
 	reclaimer    *reclaimer
 	sequencer    *sequencer
+	earlyApplier *earlyApplier
 	writer       *writer
 	snapshotter  *snapshotter
 	sender       *sender
@@ -59,7 +60,7 @@ type Batch struct {
 	Location wal.Location
 	// StartsSegment makes Record the first of a log segment.
 	StartsSegment bool
-	// Runs holds the entries of Record that the store applies, in the order of their shards.
+	// Runs holds the entries that the store applies, in the order of their shards. It skips those that it has.
 	Runs     []Run
 	Reclaims []Reclaim
 	Installs []*Snapshot
@@ -73,6 +74,7 @@ type Batch struct {
 	takenAt        time.Duration
 	firstAppendAt  time.Duration
 	appends        []appendedRun
+	earlyEnds      []probeTarget // Of the Runs that earlyApplier has added.
 	created        []*replica
 	dropped        []*replica
 	rejectBefore   int64
@@ -118,6 +120,7 @@ func (c *committer) TakeBatch(pipelineID Pipeline) *Batch {
 	batch, hasTasks := c.pipelines.take(c.now, pipelineID, c.log.lastLocation)
 	c.collectRuns(batch)
 	if hasTasks {
+		c.earlyApplier.collectEarlyRuns(batch)
 		c.collectTasks(batch)
 	}
 	return batch
@@ -213,6 +216,7 @@ func (c *committer) FinishBatch(now time.Duration, batch *Batch) {
 			c.sequencer.drainReorderBuffer(stream)
 		}
 	}
+	c.earlyApplier.finishEarlyRuns(batch)
 	for _, snapshot := range batch.Installs {
 		c.snapshotter.finishInstall(snapshot)
 	}

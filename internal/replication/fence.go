@@ -20,7 +20,9 @@ const (
 // fenceSet holds the fences in progress. Fence explains them.
 type fenceSet struct {
 	*nodeState
-	prover *prover
+	prover          *prover
+	failoverMonitor *failoverMonitor
+	earlyApplier    *earlyApplier
 
 	fences []*Fence
 }
@@ -29,7 +31,7 @@ type fenceSet struct {
 //
 // The region's queries read this replica, which may count as current for 5 s without the write. So the router calls it
 // before it answers, and the fence ends once, for each shard, one of these holds:
-//   - The replica has applied what the origin had committed when the fence began.
+//   - The replica has applied what the origin had committed when the fence began. With a slow log it does so early: see earlyApplier.
 //   - The replica has not been current for a storageapi.ServingLease, so neither are its readers and top tiers, and it
 //     stays stale until its proof covers the start of the fence.
 //
@@ -117,5 +119,8 @@ func (f *fenceSet) hasAppliedTargets(barrier *barrier) bool {
 		return false
 	}
 	barrier.advance(f.nodeState, false)
-	return barrier.hasTargets && len(barrier.targets) == 0
+	if f.failoverMonitor.shouldDivertWrites(barrier.link.replica) {
+		f.earlyApplier.requestEarlyApply(barrier.targets)
+	}
+	return barrier.hasTargets && !slices.ContainsFunc(barrier.targets, func(target probeTarget) bool { return !target.isVisible() })
 }

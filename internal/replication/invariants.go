@@ -229,6 +229,8 @@ func (m *Machine) checkStream(s *streamState) error {
 		return fmt.Errorf("checkpointed is %d, expected floor <= checkpointed <= applied", s.checkpointed)
 	case s.measured > s.awaited || s.awaited > s.appended:
 		return fmt.Errorf("measured is %d and awaited %d, expected measured <= awaited <= appended", s.measured, s.awaited)
+	case s.early.applied > s.early.taken || s.early.taken > s.early.requested || s.early.requested > s.appended:
+		return fmt.Errorf("early is %+v, expected applied <= taken <= requested <= appended", s.early)
 	case s.relayableRun.count > 0 && s.relayableRun.lastSequence() > s.appended:
 		return fmt.Errorf("relayableRun ends at %d", s.relayableRun.lastSequence())
 	case s.heldSet != nil && !slices.Contains(m.sequencer.heldStreams, s):

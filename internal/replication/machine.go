@@ -99,8 +99,9 @@ type Machine struct {
 	relayer         // Entries that must precede a counter set.
 	sequencer       // The order of received entries.
 	prover          // Freshness proofs.
-	fenceSet        // Writes that went to another region.
 	failoverMonitor // Slow partners, and a slow log.
+	earlyApplier    // Entries that a fence needs before their commit.
+	fenceSet        // Writes that went to another region.
 	writer          // Writes of which this node is the origin.
 	snapshotter     // Copies of whole shards.
 	fetcher         // Missing entries.
@@ -126,8 +127,9 @@ func New(options Options) *Machine {
 	m.relayer = relayer{nodeState: node}
 	m.sequencer = sequencer{nodeState: node, relayer: &m.relayer}
 	m.prover = prover{nodeState: node, timekeeper: &m.timekeeper}
-	m.fenceSet = fenceSet{nodeState: node, prover: &m.prover}
 	m.failoverMonitor = failoverMonitor{nodeState: node}
+	m.earlyApplier = earlyApplier{nodeState: node}
+	m.fenceSet = fenceSet{nodeState: node, prover: &m.prover, failoverMonitor: &m.failoverMonitor, earlyApplier: &m.earlyApplier}
 	m.writer = writer{nodeState: node, timekeeper: &m.timekeeper, reclaimer: &m.reclaimer, relayer: &m.relayer, failoverMonitor: &m.failoverMonitor}
 	m.snapshotter = snapshotter{nodeState: node, timekeeper: &m.timekeeper, reclaimer: &m.reclaimer, prover: &m.prover, copyLimit: math.MaxInt}
 	m.fetcher = fetcher{nodeState: node, sequencer: &m.sequencer, snapshotter: &m.snapshotter}
@@ -137,7 +139,7 @@ func New(options Options) *Machine {
 	m.sender = sender{nodeState: node, timekeeper: &m.timekeeper, reclaimer: &m.reclaimer, diskVerifier: &m.diskVerifier, relayer: &m.relayer, failoverMonitor: &m.failoverMonitor, handoffReceiver: &m.handoffReceiver}
 	m.configurator = configurator{nodeState: node, timekeeper: &m.timekeeper, diskVerifier: &m.diskVerifier, prover: &m.prover, writer: &m.writer, snapshotter: &m.snapshotter}
 	m.receiver = receiver{nodeState: node, timekeeper: &m.timekeeper, reclaimer: &m.reclaimer, diskVerifier: &m.diskVerifier, sequencer: &m.sequencer, prover: &m.prover, writer: &m.writer, sender: &m.sender, configurator: &m.configurator}
-	m.committer = committer{nodeState: node, timekeeper: &m.timekeeper, reclaimer: &m.reclaimer, sequencer: &m.sequencer, writer: &m.writer, snapshotter: &m.snapshotter, sender: &m.sender, configurator: &m.configurator}
+	m.committer = committer{nodeState: node, timekeeper: &m.timekeeper, reclaimer: &m.reclaimer, sequencer: &m.sequencer, earlyApplier: &m.earlyApplier, writer: &m.writer, snapshotter: &m.snapshotter, sender: &m.sender, configurator: &m.configurator}
 	return m
 }
 

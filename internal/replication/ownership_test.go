@@ -18,7 +18,7 @@ import (
 func listFieldWriters() map[string][]string {
 	writers := map[string][]string{
 		"clusterTime": nil, "promise": nil, "replicaSet": nil, "sessionSet": nil, "writeQueue": nil, "logExtent": nil,
-		"pipeline": {"pipelineSet"}, "replicaProof": {"prover"}, "linkProof": {"prover"}, "replicaDeparture": {"departures"},
+		"pipeline": {"pipelineSet"}, "earlyProgress": {"earlyApplier"}, "replicaProof": {"prover"}, "linkProof": {"prover"}, "replicaDeparture": {"departures"},
 	}
 	for _, part := range listParts() {
 		writers[part.Name()] = nil

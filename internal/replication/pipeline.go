@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -27,7 +28,7 @@ type pipeline struct {
 	isLogging               bool          // The newest of taken is not committed.
 	takenAfter              wal.Location  // A lower bound on that batch's location.
 	width                   int           // The number of full replies that one bulk batch should hold, if above 1.
-	hasTasks                bool          // A replica may be waiting for a drop or an installation.
+	hasTasks                bool          // scheduleTasks has been called since the last batch.
 }
 
 func (p *pipelineSet) getNext(id Pipeline) *Batch { return &p[id].next }
@@ -38,6 +39,18 @@ func (p *pipelineSet) getLogging(id Pipeline) *Batch {
 		return pipeline.taken[len(pipeline.taken)-1]
 	}
 	return nil
+}
+
+// listUnfinished iterates over a pipeline's taken batches, oldest first, and then its next one.
+func (p *pipelineSet) listUnfinished(id Pipeline) iter.Seq[*Batch] {
+	return func(yield func(*Batch) bool) {
+		for _, batch := range p[id].taken {
+			if !yield(batch) {
+				return
+			}
+		}
+		yield(&p[id].next)
+	}
 }
 
 // appendRun adds a run that follows the stream's appended position, or raises it, to a pipeline.
@@ -57,7 +70,7 @@ func (p *pipelineSet) logReplica(replica *replica, flags byte) {
 	batch.Record = appendReplicaItem(batch.Record, replica, flags)
 }
 
-// scheduleTasks makes the next maintenance batch look for drops and installations.
+// scheduleTasks makes the next maintenance batch look for drops, installations and entries to apply early.
 func (p *pipelineSet) scheduleTasks() { p[PipelineMaintenance].hasTasks = true }
 
 // scheduleCommit starts the next live commit within delay, or as soon after that as the pipeline allows.

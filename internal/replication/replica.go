@@ -186,6 +186,8 @@ type streamState struct {
 	heldSet         *heldSet // Invariant: not nil exactly while the stream is in sequencer.heldStreams.
 	releasedThrough uint64   // No counter set up to this position is held again.
 
+	early earlyProgress
+
 	measured uint64 // The value of awaited when the failover timer last started.
 }
 

@@ -76,6 +76,7 @@ var routingBugs = []plantedBug{
 
 // routingRuleBugs each remove one rule of the failover.
 var routingRuleBugs = []plantedBug{
+	{mutation.NewBug("end a fence before the early apply", "replication/earlyapply.go", "t.stream.early.applied) >=", "t.stream.early.requested) >="), "read your writes"},
 	{mutation.NewBug("admit the ops that follow a refused one", "storagenode/admission/admission.go", "order.recordOp(payload, ownCode)", "ownCode; _ = order"), "write order"},
 	{mutation.NewBug("keep the indexes of the selected ops", "storagenode/admission/admission.go", "= w.requestIndexes[reply.Failures[position].Index]", "+= 0"), "durability|refusal"},
 	{mutation.NewBug("report a refusal after an unknown outcome", "router/routing/write.go", "Unknown: w.mayBeLogged[opIndex]", "Unknown: false"), "refusal"},

@@ -32,6 +32,7 @@ type node struct {
 	backup                               *disk
 	process                              *process // nil while the node is down.
 	clockOffset                          time.Duration
+	commitDelay                          time.Duration // Added to each write of the log.
 	hasSlowDisk                          bool
 	callsStalledUntil, storeStalledUntil time.Duration
 	shortageUntil                        time.Duration // Until then it refuses some ops of each routed request.
@@ -181,7 +182,13 @@ func (p *process) commitBatch(pipeline replication.Pipeline) {
 	if batch == nil {
 		return
 	}
-	p.scheduleStep(p.drawDiskDelay(), func() {
+	delay := p.drawDiskDelay()
+	if len(batch.Record) > 0 {
+		delay += p.commitDelay
+	} else if len(batch.Runs) > 0 {
+		p.world.record("early apply", p.ID, len(batch.Runs), "runs")
+	}
+	p.scheduleStep(delay, func() {
 		if err := p.storage.Log(batch); err != nil {
 			p.fail(err)
 		}

@@ -81,7 +81,7 @@ func runSeedRange(t *testing.T, base uint64, expectedEvents []string) {
 
 func TestRoutedSeeds(t *testing.T) {
 	runSeedRange(t, firstRoutedSeed, []string{
-		"immediate write", "eventual write", "shared frame", "failover", "fence", "stale fence", "hedged write", "shortage", "router pause", "duplicate acknowledged", "outcome_unknown", "op_id_expired", "timeout", "split",
+		"immediate write", "eventual write", "shared frame", "failover", "fence", "stale fence", "early apply", "hedged write", "shortage", "router pause", "duplicate acknowledged", "outcome_unknown", "op_id_expired", "timeout", "split",
 	})
 }
 
