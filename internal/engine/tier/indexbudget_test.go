@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/lab/mutation"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
@@ -49,4 +50,12 @@ func TestManySmallCollectionsKeepToTheSize(t *testing.T) {
 	if indexCount := len(c.collections.Load().listIndexes()); indexCount != 1 || !demandRule(lastID) {
 		t.Errorf("%d indexes remain after another collection has asked for their memory, expected the one in use and room for a second", indexCount)
 	}
+}
+
+func TestPlantedBugThatKeepsUnusedIndexesIsCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("compiles the tests again")
+	}
+	bug := mutation.NewBug("never drop an unused index", "engine/tier/indexbudget.go", "held.Len() == 0", "held.Len() < 0")
+	bug.ExpectTestFailure(t, "./internal/engine/tier", "TestManySmallCollectionsKeepToTheSize", "indexes remain")
 }

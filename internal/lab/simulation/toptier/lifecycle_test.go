@@ -2,6 +2,7 @@ package toptier
 
 import (
 	"testing"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/engine/tier"
@@ -40,5 +41,21 @@ func TestDeletedCollectionLeavesTheCopy(t *testing.T) {
 	_, proven := p.searchCopy(new(tier.Search), feed, p.now)
 	if statistics := p.copy.GetStatistics(p.now); statistics.EntityCount+statistics.RuleCount > 0 || !proven.IsEmpty() {
 		t.Errorf("the copy has %+v and proves %d shards, expected no entity, rule or proof", statistics, proven.Len())
+	}
+}
+
+// A node still sends the changes of the entities that the copy holds, and those of a rule that is not loaded yet.
+func TestIndexOutlastsItsRulesAndEntities(t *testing.T) {
+	p := newSynchronousPair(100, 1<<20)
+	defer p.close()
+	p.demandRule("top")
+	p.copy.ExpireRules(p.now)
+	p.exchangeMessages(t, 10)
+	loadedCount := p.copy.GetStatistics(p.now).EntityCount
+	if p.copy.ExpireRules(p.now.Add(time.Hour)) {
+		t.Fatal("the rule has not expired")
+	}
+	if entityCount := p.copy.GetStatistics(p.now).EntityCount; entityCount != loadedCount || loadedCount == 0 {
+		t.Errorf("the copy holds %d entities before its node has removed any of %d", entityCount, loadedCount)
 	}
 }
