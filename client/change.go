@@ -13,7 +13,8 @@ import (
 
 // isChange reports whether the request changes a schema or the membership.
 func (r request) isChange() bool {
-	return r.method == http.MethodPut || r.method == http.MethodDelete || r.method == http.MethodPost && strings.HasPrefix(r.path, "/v1/nodes/")
+	changesNodes := r.method == http.MethodPost && strings.HasPrefix(r.path, "/v1/nodes/")
+	return r.method == http.MethodPut || r.method == http.MethodDelete || changesNodes
 }
 
 // pendingChange holds what the attempts of one change share.

@@ -50,7 +50,8 @@ func (c *Client) readExportPage(ctx context.Context, collection, cursor string) 
 	path := getCollectionPath(collection) + "/export?stale=include&cursor=" + url.QueryEscape(cursor)
 	for deadline := time.Now().Add(c.options.RetryTimeout); ctx.Err() == nil; sleepUnlessDone(ctx, exportRetryInterval) {
 		page, err = c.sendWithFailover(ctx, request{method: http.MethodGet, path: path, timeout: exportTimeoutFactor * c.options.RequestTimeout}, c.send)
-		if err == nil || cursor == "" || !GetCode(err).IsRetryable() || time.Now().After(deadline) {
+		isFinal := err == nil || cursor == "" || !GetCode(err).IsRetryable()
+		if isFinal || time.Now().After(deadline) {
 			return page, err
 		}
 	}

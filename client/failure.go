@@ -66,5 +66,6 @@ func (b errorBody) isRegionFailure() bool {
 // repeating refused reads elsewhere would multiply the load of a cluster that is already saturated.
 func isRouterFailure(err error) bool {
 	code := GetCode(err)
-	return err != nil && (code == "" || code == api.CodeNotReady || code == api.CodeInternal)
+	isRouterFault := code == "" || code == api.CodeNotReady || code == api.CodeInternal
+	return err != nil && isRouterFault
 }

@@ -163,7 +163,8 @@ func (m *eventMatch) listReleasedEvents(pending []pendingOp) (released []*stored
 	isChecked := map[*eventQueue]bool{}
 	for index := range pending {
 		op := &pending[index]
-		if op.mark == nil || op.isChanged || op.event != nil || isChecked[op.mark.queue] {
+		needsNoEvent := op.mark == nil || op.isChanged || op.event != nil
+		if needsNoEvent || isChecked[op.mark.queue] {
 			continue
 		}
 		isChecked[op.mark.queue] = true
@@ -172,7 +173,8 @@ func (m *eventMatch) listReleasedEvents(pending []pendingOp) (released []*stored
 				continue
 			}
 			isAmbiguous := func(call *failedCall) bool {
-				return call.isSplit || !m.checkComplete(call) || index == 0 && event == call.continuation
+				isContinuation := index == 0 && event == call.continuation
+				return call.isSplit || !m.checkComplete(call) || isContinuation
 			}
 			if !slices.ContainsFunc(event.calls, isAmbiguous) {
 				released = append(released, event)

@@ -37,7 +37,8 @@ func newRouterPool(urls, fallbackURLs []string) (*routerPool, error) {
 	pool := &routerPool{balancer: balancer.New(len(urls) + len(fallbackURLs))}
 	for index, text := range slices.Concat(urls, fallbackURLs) {
 		parsed, err := url.Parse(text)
-		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
+		hasOtherScheme := func() bool { return parsed.Scheme != "http" && parsed.Scheme != "https" }
+		if err != nil || hasOtherScheme() || parsed.Host == "" {
 			return nil, fmt.Errorf("router URL %q is invalid; expected http://HOST:PORT or https://HOST:PORT", text)
 		}
 		pool.routers = append(pool.routers, &router{index: index, baseURL: strings.TrimRight(text, "/"), isFallback: index >= len(urls)})

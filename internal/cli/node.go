@@ -164,7 +164,9 @@ func waitUntilSettled(command *cobra.Command, cluster *client.Client, id string,
 		}
 		awaited := list.Nodes[index]
 		// Another blocked change keeps the cluster from settling, and may hold the shards that an added node is still to get.
-		if other := slices.IndexFunc(list.Nodes, isBlocked); other >= 0 && !isDrain && !isBlocked(awaited) && list.Nodes[index].JoiningShards == 0 {
+		other := slices.IndexFunc(list.Nodes, isBlocked)
+		isIdleAddition := !isDrain && !isBlocked(awaited) && list.Nodes[index].JoiningShards == 0
+		if other >= 0 && isIdleAddition {
 			if hasFullShare(list, list.Nodes[index]) {
 				return true, nil
 			}

@@ -36,8 +36,10 @@ func (f *similarityFlags) applyFlags(query *api.QueryRequest, getSchema schemaGe
 		query.Similarity.To, query.Similarity.ToID, query.Similarity.ToViewer = nil, f.overrides.ToID, f.overrides.ToViewer
 	}
 	similarity := query.Similarity
-	switch weight := f.overrides.Weight; {
-	case similarity == nil && (hasWeight || f.overrides.Field != "" || f.overrides.Exact):
+	weight := f.overrides.Weight
+	hasOptions := hasWeight || f.overrides.Field != "" || f.overrides.Exact
+	switch {
+	case similarity == nil && hasOptions:
 		return errors.New(`--similarity-field, --similarity-weight and --exact need --similar-to, --similar-to-id, --similar-to-viewer, or a --file with "similarity"`)
 	case similarity == nil:
 		return nil

@@ -120,6 +120,8 @@ func (h *handoffReceiver) hasUncommittedLateHandoff() bool {
 // every op that a diverged replica has acknowledged since it returned, and the horizon cannot rise before its handoff ends.
 func (h *handoffReceiver) followsLastPromise(receiver *replica, op *operation.Op, timestamp hlc.Timestamp) bool {
 	horizon := receiver.getHighestHorizon()
-	return horizon > 0 && timestamp.UnixMilli() >= horizon+h.options.RetryWindow.Milliseconds() &&
-		op.ClearedThrough == 0 && (op.Identity.IsZero() || op.Identity.UnixMilli() >= horizon)
+	hasRecentIdentity := op.Identity.IsZero() || op.Identity.UnixMilli() >= horizon
+	isStampedLater := horizon > 0 && timestamp.UnixMilli() >= horizon+h.options.RetryWindow.Milliseconds()
+	return isStampedLater &&
+		op.ClearedThrough == 0 && hasRecentIdentity
 }

@@ -43,7 +43,8 @@ func (r *Run) Pack() pack.Pack {
 
 // CutPacks returns the packs of one stream at the start of runs, which begin with a packed one, and the other runs.
 func CutPacks(runs []Run) (packs []pack.Pack, rest []Run) {
-	for rest = runs; len(rest) > 0 && len(packs) < maxPacksPerApply && rest[0].isPacked && rest[0].StreamID() == runs[0].StreamID(); rest = rest[1:] {
+	continuesStream := func() bool { return rest[0].isPacked && rest[0].StreamID() == runs[0].StreamID() }
+	for rest = runs; len(rest) > 0 && len(packs) < maxPacksPerApply && continuesStream(); rest = rest[1:] {
 		packs = append(packs, rest[0].Pack())
 	}
 	return packs, rest
@@ -51,7 +52,8 @@ func CutPacks(runs []Run) (packs []pack.Pack, rest []Run) {
 
 func (r *Run) parsePack() (selected pack.Pack, isValid bool) {
 	selected, err := pack.Parse(r.data)
-	isValid = err == nil && r.StreamID() == StreamID{selected.Shard, selected.Origin} && selected.After <= r.after && r.lastSequence() <= selected.Through
+	coversRun := selected.After <= r.after && r.lastSequence() <= selected.Through
+	isValid = err == nil && r.StreamID() == StreamID{selected.Shard, selected.Origin} && coversRun
 	selected.After, selected.Through = r.after, r.lastSequence()
 	return selected, isValid
 }

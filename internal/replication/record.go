@@ -186,7 +186,8 @@ func DecodeRuns(runs []Run, data []byte) ([]Run, error) {
 // appendItem appends the run as an item. lastOrigin is the origin of the previous run in buffer, or 0.
 // Live runs hold one entry each and come in groups of one origin, so most take the short form.
 func (r *Run) appendItem(buffer []byte, lastOrigin *stream.Origin) []byte {
-	if r.count != 1 || r.origin != *lastOrigin || r.after > math.MaxUint32 || r.isPacked {
+	needsFullHeader := r.count != 1 || r.origin != *lastOrigin || r.after > math.MaxUint32
+	if needsFullHeader || r.isPacked {
 		*lastOrigin = r.origin
 		return r.appendTo(append(buffer, itemRun))
 	}

@@ -49,12 +49,14 @@ func (o *Options) canMerge(op *operation.Op, entry *stream.Entry, horizon int64)
 	hasOldFloor := op.WindowMillis != 0 && entry.Timestamp.SubtractMillis(op.WindowMillis).UnixMilli() < horizon
 	needsOldTombstone := entry.Timestamp.UnixMilli() < horizon && (op.HasChange(operation.KindAdd) || o.writesExpiringRegister(op))
 	subtractsOldIncrements := horizon != 0 && (op.ClearedThrough != 0 || op.HasChange(operation.KindSetCounter))
-	return !hasOldIdentity && !hasOldFloor && !needsOldTombstone && !subtractsOldIncrements
+	hasRecentIdentity := !hasOldIdentity && !hasOldFloor
+	return hasRecentIdentity && !needsOldTombstone && !subtractsOldIncrements
 }
 
 func (o *Options) writesExpiringRegister(op *operation.Op) bool {
+	writesLifecycle := op.Lifecycle == operation.LifecycleDelete || op.Lifecycle == operation.LifecycleRestore
 	writesRegister := op.HasChange(operation.KindSet) || op.HasChange(operation.KindInitial) ||
-		op.Lifecycle == operation.LifecycleDelete || op.Lifecycle == operation.LifecycleRestore
+		writesLifecycle
 	return writesRegister && o.HasRetention != nil && o.HasRetention(op.Collection)
 }
 

@@ -48,8 +48,11 @@ func (d *replacedDefaults) recordCatalog(catalog *schema.Catalog, now time.Time)
 		previous, next := previousCatalog.Collection(schema.CollectionID(index)), catalog.Collection(schema.CollectionID(index))
 		if previous == nil || next == nil || previous.ClearedVersion != next.ClearedVersion {
 			d.byCollection[index].Store(nil)
-		} else if replaced, successor := findImplicitProfile(previous), findImplicitProfile(next); replaced != nil && successor != nil &&
-			replaced.Name != successor.Name && previous.FindProfile(successor.Name) == nil {
+			continue
+		}
+		replaced, successor := findImplicitProfile(previous), findImplicitProfile(next)
+		isReplaced := replaced != nil && successor != nil && replaced.Name != successor.Name
+		if isReplaced && previous.FindProfile(successor.Name) == nil {
 			d.byCollection[index].Store(&replacedDefault{replaced, successor.ID(), now.Add(replacedDefaultLifetime)})
 		}
 	}

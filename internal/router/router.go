@@ -176,5 +176,6 @@ func (r *Router) sendProbe(probe routing.Probe, sentAt time.Time) {
 // isDisconnect reports whether a call failed because its peer cannot be reached.
 func isDisconnect(err error) bool {
 	_, isRemote := errors.AsType[*transport.RemoteError](err)
-	return err != nil && !isRemote && !errors.Is(err, transport.ErrTimeout) && !errors.Is(err, transport.ErrQueueFull)
+	isOtherFailure := !errors.Is(err, transport.ErrTimeout) && !errors.Is(err, transport.ErrQueueFull)
+	return err != nil && !isRemote && isOtherFailure
 }

@@ -44,7 +44,8 @@ func CreateDirectory(fileSystem vfs.FS, path string) error {
 	// An existing directory may be from a process that ended before this fsync. That process cannot
 	// have created it in a parent that is inaccessible or on a read-only file system.
 	err = SyncDirectory(fileSystem, parent)
-	if !isNew && (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)) {
+	isUnsupported := errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
+	if !isNew && isUnsupported {
 		return nil
 	}
 	return err

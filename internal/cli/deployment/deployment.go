@@ -101,7 +101,11 @@ func (d Deployment) loadInitialTopology(requested config.Topology) (config.Topol
 			return initial, fmt.Errorf("node %q differs from its entry in %s; give the changed node a new id, "+
 				"or delete %s if the cluster has never run", node.ID, storedPath, d.Directory)
 		}
-		if settings, err := readSettings(d.getConfigPath(node.ID)); err == nil && found && !hasSameLocation(node, stored) && !hasSameLocation(node, settings.applyLocation(stored)) {
+		settings, err := readSettings(d.getConfigPath(node.ID))
+		hasMoved := func() bool {
+			return !hasSameLocation(node, stored) && !hasSameLocation(node, settings.applyLocation(stored))
+		}
+		if err == nil && found && hasMoved() {
 			return initial, fmt.Errorf("node %q differs from its generated settings in machine, address or url; delete %s to generate it again, "+
 				"or delete %s if the cluster has never run", node.ID, d.GetNodeDirectory(node.ID), d.Directory)
 		}

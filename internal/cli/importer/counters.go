@@ -58,7 +58,8 @@ func (j *importJob) startLookup(ctx context.Context, rows []row) chan increments
 			}
 			// In a split, a total includes only the increments of its side, as the assignment of a counter does.
 			acceptsStale := func() bool {
-				return j.options.Counters == CountersTotal && answer.IsStale && (hasTimedOut || j.isRegionDown(ctx, ids))
+				mayMissIncrements := j.options.Counters == CountersTotal && answer.IsStale
+				return mayMissIncrements && (hasTimedOut || j.isRegionDown(ctx, ids))
 			}
 			if err == nil && *answer.MaxLagMS > elapsed.Milliseconds() && !acceptsStale() {
 				err, canRetry = j.findStaleChange(rows, answer), !hasTimedOut

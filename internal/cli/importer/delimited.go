@@ -215,8 +215,10 @@ func splitLines(text []byte) []string {
 // isSkipped recognizes an empty row, a code fence, and the row under the header of a Markdown table.
 func (r *delimitedReader) isSkipped(record []string, rawRecord []byte) bool {
 	first := strings.TrimSpace(record[0])
-	return (first == "" || first == codeFence) && len(trimCells(record[1:])) == 0 ||
-		r.header.delimiter == '|' && r.line == r.headerLine+1 && isSeparatorRow(record) && !bytes.ContainsRune(rawRecord, '"')
+	isBlank := (first == "" || first == codeFence) && len(trimCells(record[1:])) == 0
+	followsTableHeader := r.header.delimiter == '|' && r.line == r.headerLine+1
+	isTableSeparator := followsTableHeader && isSeparatorRow(record) && !bytes.ContainsRune(rawRecord, '"')
+	return isBlank || isTableSeparator
 }
 
 // compareWithHeader recognizes the header of a concatenated file: it names the id column, and most of its cells name columns
@@ -236,7 +238,8 @@ func (r *delimitedReader) compareWithHeader(record []string) (isHeader, isEqual 
 	}
 	knownCount := 0
 	for index, name := range names {
-		if name != "" && slices.Index(names, name) == index && (slices.Contains(r.columnNames, name) || slices.Contains(r.fieldNames, name)) {
+		isKnownName := slices.Contains(r.columnNames, name) || slices.Contains(r.fieldNames, name)
+		if name != "" && slices.Index(names, name) == index && isKnownName {
 			knownCount++
 		}
 	}

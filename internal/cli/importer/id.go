@@ -25,7 +25,8 @@ var (
 )
 
 func isRoundedNumber(text string) bool {
-	return len(text) >= len("1e+17") && text[0] <= '9' && strings.ContainsAny(text[len(text)-4:], "eE") && roundedNumberPattern.MatchString(text)
+	mayBeNumber := len(text) >= len("1e+17") && text[0] <= '9'
+	return mayBeNumber && strings.ContainsAny(text[len(text)-4:], "eE") && roundedNumberPattern.MatchString(text)
 }
 
 // checkIdentifier refuses an id that a spreadsheet or a data frame has changed. A JSON string is never refused.

@@ -168,7 +168,8 @@ func (j *importJob) writeRows(ctx context.Context, file *source) error {
 			batch.increments = j.startLookup(ctx, rows)
 		}
 		pending = append(pending, batch)
-		for len(pending) > 0 && (readError != nil || len(pending) > maxPendingLookups || pending[0].isReady()) {
+		mustAwaitOldest := func() bool { return readError != nil || len(pending) > maxPendingLookups }
+		for len(pending) > 0 && (mustAwaitOldest() || pending[0].isReady()) {
 			err := j.writeBatch(ctx, pending[0], workers)
 			if _, isConflict := errors.AsType[counterConflictError](err); isConflict {
 				return j.writeAfterConflict(ctx, file, pending, readError, workers, err)

@@ -37,7 +37,8 @@ func (s listStyle) isFrequent(count int) bool {
 
 // hasOnlyRVectors reports whether a cell without brackets can be a vector, which R prints so if it is a range or has one element.
 func (s listStyle) hasOnlyRVectors() bool {
-	return s.hasRVector && !s.hasQuotedList && !s.hasSparkList && !s.hasPythonSet && !s.hasPostgreSQLArray
+	hasBracketedList, hasBracedList := s.hasQuotedList || s.hasSparkList, s.hasPythonSet || s.hasPostgreSQLArray
+	return s.hasRVector && !hasBracketedList && !hasBracedList
 }
 
 var (
@@ -96,28 +97,36 @@ func (f *Format) parseList(input cell) ([]string, error) {
 func (f *Format) resolveListLiteral(literal listLiteral, style listStyle) ([]string, error) {
 	if elements, isArray := literal.parsePostgreSQLArray(); isArray && (literal.err != nil || !slices.Equal(elements, literal.elements)) {
 		isPythonSet := literal.err == nil && literal.wordCount == 0
+		suggestsPythonSet := style.hasPythonSet || len(elements) == len(literal.elements)
+		suggestsArray := !style.hasPythonSet && (style.hasPostgreSQLArray || !isPythonSet)
 		switch {
-		case isPythonSet && !style.hasPostgreSQLArray && (style.hasPythonSet || len(elements) == len(literal.elements)):
+		case isPythonSet && !style.hasPostgreSQLArray && suggestsPythonSet:
 			return literal.elements, nil
-		case f.ListSeparator == "," || !style.hasPythonSet && (style.hasPostgreSQLArray || !isPythonSet):
+		case f.ListSeparator == "," || suggestsArray:
 			return elements, nil
 		}
 		return nil, errAmbiguousApostrophes
 	}
 	if literal.opener == "[" && literal.content != "" {
-		hasTextQuotes := literal.quotedCount > 0 && (literal.wordCount > 0 ||
-			style.hasSparkList && len(literal.elements) == 1 && (!style.hasQuotedList || strings.Contains(literal.content, ", ")))
+		isSparkText := style.hasSparkList && len(literal.elements) == 1
+		mayBeOneText := !style.hasQuotedList || strings.Contains(literal.content, ", ")
+		isOneSparkText := isSparkText && mayBeOneText
+		hasTextQuotes := literal.quotedCount > 0 && (literal.wordCount > 0 || isOneSparkText)
 		spacedCount := strings.Count(literal.content, ", ")
-		hasTextCommas := literal.quotedCount == 0 && spacedCount < len(literal.elements)-1 && (spacedCount > 0 || style.hasSparkList)
+		hasBareCommas := literal.quotedCount == 0 && spacedCount < len(literal.elements)-1
+		hasTextCommas := hasBareCommas && (spacedCount > 0 || style.hasSparkList)
+		mayBeText := hasTextQuotes || hasTextCommas && f.ListSeparator != ","
 		switch {
 		case f.ListSeparator == ", " && (literal.quotedCount == 0 || hasTextQuotes):
 			return checkUnquotedElements(strings.Split(literal.content, ", "))
-		case literal.err == nil && (hasTextQuotes || hasTextCommas && f.ListSeparator != ","):
+		case literal.err == nil && mayBeText:
 			return nil, errAmbiguousSparkList
 		}
 	}
 	separator := cmp.Or(f.ListSeparator, defaultListSeparator)
 	areBracketsText := !style.hasLiteral && (f.ListSeparator != "" || style.hasSeparator)
+	hasClearElements := literal.quotedCount > 0 || len(literal.elements) == 0
+	suggestsLiteral := len(literal.elements) > 1 || style.hasSparkList || style.hasPostgreSQLArray
 	switch {
 	case literal.err != nil:
 		return nil, literal.err
@@ -125,7 +134,7 @@ func (f *Format) resolveListLiteral(literal listLiteral, style listStyle) ([]str
 		return checkUnquotedElements(strings.Fields(literal.content))
 	case literal.mayBeNumPyArray() && (!areBracketsText || separator != defaultListSeparator):
 		return nil, describeAmbiguity(errAmbiguousList, " ")
-	case literal.quotedCount > 0 || len(literal.elements) == 0 || separator[0] == ',' || strings.HasSuffix(literal.opener, "("):
+	case hasClearElements || separator[0] == ',' || strings.HasSuffix(literal.opener, "("):
 		return literal.elements, nil
 	case !strings.Contains(literal.content, separator):
 		if len(literal.elements) > 1 || style.hasLiteral {
@@ -134,7 +143,7 @@ func (f *Format) resolveListLiteral(literal listLiteral, style listStyle) ([]str
 		if !areBracketsText && !strings.EqualFold(literal.opener+literal.content, "[none") {
 			return nil, describeAmbiguity(errAmbiguousList, ",")
 		}
-	case style.hasLiteral && !style.hasSeparator && (len(literal.elements) > 1 || style.hasSparkList || style.hasPostgreSQLArray):
+	case style.hasLiteral && !style.hasSeparator && suggestsLiteral:
 		return literal.elements, nil
 	case separator != defaultListSeparator && len(literal.elements) == 1:
 		return checkUnquotedElements(strings.Split(literal.content, separator))
@@ -151,13 +160,16 @@ func (f *Format) checkPlainList(text string, style listStyle) error {
 	}
 	startsLiteral := text[0] == '[' || text[0] == '{' || strings.HasPrefix(text, "c(")
 	isClosed := strings.ContainsAny(text, "]})")
+	isTruncated := !isClosed && strings.Contains(text, ",")
+	hasListSyntax := func() bool { return text[0] == '[' || isOneCall(text) || strings.ContainsAny(text, `'"`) }
+	suggestsBrokenLiteral := style.hasLiteral && !style.hasSeparator || isTruncated
 	switch {
 	case strings.HasPrefix(text, "['"), strings.HasPrefix(text, `["`), strings.HasPrefix(text, `c("`):
 		return errInvalidList // It is truncated.
 	case f.ListSeparator == defaultListSeparator:
 		return nil
-	case startsLiteral && (style.hasLiteral && !style.hasSeparator || !isClosed && strings.Contains(text, ",")),
-		otherListPattern.MatchString(text) && (text[0] == '[' || isOneCall(text) || strings.ContainsAny(text, `'"`)),
+	case startsLiteral && suggestsBrokenLiteral,
+		otherListPattern.MatchString(text) && hasListSyntax(),
 		style.hasLiteral && isMissingMarker(text),
 		style.hasOnlyRVectors() && rangePattern.MatchString(text):
 		return errInvalidList
@@ -220,7 +232,8 @@ func (s *listStyle) observeValue(text string) {
 		}
 		return
 	}
-	if literal.err != nil || len(literal.elements) == 1 || hasSeparator && literal.quotedCount == 0 {
+	isPlainList := hasSeparator && literal.quotedCount == 0
+	if literal.err != nil || len(literal.elements) == 1 || isPlainList {
 		return
 	}
 	s.hasLiteral = true

@@ -70,7 +70,9 @@ func parseListLiteral(text string) (literal listLiteral, isLiteral bool) {
 	if literal.quotedCount == 0 && !isEnclosed(text[len(literal.opener)-1:]) {
 		return literal, false
 	}
-	if literal.opener == "(" && literal.quotedCount == 0 && (literal.wordCount > 0 || !strings.Contains(text, ",")) && !strings.HasPrefix(text, "((") {
+	isParenthesizedText := literal.opener == "(" && literal.quotedCount == 0
+	lacksElements := literal.wordCount > 0 || !strings.Contains(text, ",")
+	if isParenthesizedText && lacksElements && !strings.HasPrefix(text, "((") {
 		return literal, false // Like (live) or (1999).
 	}
 	if literal.wordCount > 0 && strings.HasSuffix(literal.opener, "(") {
@@ -127,7 +129,8 @@ func cutQuotedElement(text string) (element, rest string, err error) {
 	var decoded strings.Builder
 	for rest == "" || rest[0] != quote {
 		character, isMultibyte, tail, err := strconv.UnquoteChar(rest, quote)
-		if err != nil || !isMultibyte && character >= utf8.RuneSelf && byteEscapePattern.MatchString(rest) {
+		isRawByte := !isMultibyte && character >= utf8.RuneSelf
+		if err != nil || isRawByte && byteEscapePattern.MatchString(rest) {
 			return "", "", errInvalidList
 		}
 		decoded.WriteRune(character)
@@ -135,7 +138,8 @@ func cutQuotedElement(text string) (element, rest string, err error) {
 	}
 	next := strings.TrimSpace(rest[1:])
 	isAfterSpace := len(next) < len(rest)-1
-	if next != "" && next[0] != ',' && (!isAfterSpace || next[0] != '\'' && next[0] != '"') {
+	lacksSeparator := func() bool { return !isAfterSpace || next[0] != '\'' && next[0] != '"' }
+	if next != "" && next[0] != ',' && lacksSeparator() {
 		return "", "", errInvalidList
 	}
 	return decoded.String(), strings.TrimPrefix(next, ","), nil
@@ -176,6 +180,9 @@ func (l *listLiteral) mayBeNumPyArray() bool {
 		return false
 	}
 	words := strings.Fields(l.content)
-	return len(words) > 1 && (isMissingMarker(words[0]) && strings.ContainsAny(l.content[len(l.content)-1:], `'"`) ||
+	startsWithMissingValue := func() bool {
+		return isMissingMarker(words[0]) && strings.ContainsAny(l.content[len(l.content)-1:], `'"`)
+	}
+	return len(words) > 1 && (startsWithMissingValue() ||
 		!slices.ContainsFunc(words, func(word string) bool { return !scalarPattern.MatchString(word) && !nonValuePattern.MatchString(word) }))
 }

@@ -43,7 +43,9 @@ func parseListSequence(text string) listSequence {
 	for text != "" {
 		rest, isOpened := strings.CutPrefix(text, sequence.brackets[0])
 		element, rest, isClosed := strings.Cut(rest, sequence.brackets[1])
-		if element = strings.TrimSpace(element); !isOpened || !isClosed || element == "" || strings.Contains(element, sequence.brackets[0]) {
+		element = strings.TrimSpace(element)
+		lacksBrackets := !isOpened || !isClosed
+		if lacksBrackets || element == "" || strings.Contains(element, sequence.brackets[0]) {
 			return listSequence{}
 		}
 		sequence.elements, text = append(sequence.elements, element), strings.TrimSpace(rest)
@@ -59,8 +61,10 @@ func (f *Format) resolveListSequence(text string, style listStyle) ([]string, er
 	sequence := parseListSequence(text)
 	separator := sequence.brackets[1] + sequence.brackets[0]
 	hasColumnNotation := style.sequenceOpener != "" && strings.HasPrefix(text, style.sequenceOpener)
-	switch elementCount := len(sequence.elements); {
-	case text == "<NA>" && hasColumnNotation, elementCount == 0 && hasColumnNotation && !style.hasSeparator && !style.hasLiteral:
+	elementCount := len(sequence.elements)
+	isOnlyNotation := hasColumnNotation && !style.hasSeparator && !style.hasLiteral
+	switch {
+	case text == "<NA>" && hasColumnNotation, elementCount == 0 && isOnlyNotation:
 		return nil, errInvalidList // It is missing or truncated.
 	case elementCount == 0, elementCount == 1 && style.hasLiteral:
 		return nil, nil

@@ -62,7 +62,9 @@ func (f *Format) parseNumber(text string) (float64, error) {
 // shows no sign of a decimal comma.
 func (f *Format) normalizeNumber(text string, usualSeparator rune) (string, error) {
 	integer, fraction, _ := strings.Cut(text, ".")
-	if f.DecimalSeparator != "," && integer != "" && len(fraction) != 3 && len(text) <= maxNumberBytes && isDigits(integer) && isDigits(fraction) {
+	hasPlainShape := integer != "" && len(fraction) != 3 && len(text) <= maxNumberBytes
+	hasOnlyDigits := func() bool { return isDigits(integer) && isDigits(fraction) }
+	if f.DecimalSeparator != "," && hasPlainShape && hasOnlyDigits() {
 		return text, nil // The usual spelling needs no pattern.
 	}
 	if hasNonDecimalDigit(text) {

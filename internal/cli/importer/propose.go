@@ -181,7 +181,9 @@ func (p *columnProfile) addValue(format *Format, value cell) {
 			continue
 		}
 		// An ambiguous value has the type; the import then asks how to read it.
-		if _, err := format.parseCell(fieldType, value); err == nil || isAmbiguousTimestamp(value.text, err) || errors.Is(err, errAmbiguousNumber) && fieldType == "number" {
+		_, err := format.parseCell(fieldType, value)
+		isAmbiguousNumber := errors.Is(err, errAmbiguousNumber) && fieldType == "number"
+		if err == nil || isAmbiguousTimestamp(value.text, err) || isAmbiguousNumber {
 			p.matchCounts[fieldType]++
 		} else if errors.Is(err, errAmbiguousNumber) {
 			p.ambiguousIntegerCount++
@@ -203,7 +205,8 @@ func (p *columnProfile) addValue(format *Format, value cell) {
 }
 
 func isAmbiguousTimestamp(text string, err error) bool {
-	return errors.Is(err, errAmbiguousDate) || errors.Is(err, errAmbiguousZone) || errors.Is(err, errAmbiguousYear) && shortDatePattern.MatchString(text)
+	hasAmbiguousYear := errors.Is(err, errAmbiguousYear) && shortDatePattern.MatchString(text)
+	return errors.Is(err, errAmbiguousDate) || errors.Is(err, errAmbiguousZone) || hasAmbiguousYear
 }
 
 func (p *columnProfile) addListValue(format *Format, value cell) {
@@ -244,6 +247,7 @@ func (p *columnProfile) inferType() string {
 	isCount := countNamePattern.MatchString(words)
 	hasListName := listNamePattern.MatchString(words) || setNamePattern.MatchString(words)
 	isList := 4*p.listCount > p.valueCount || hasListName && p.listCount > 0
+	hasCounts := isNumeric && isCount
 	switch {
 	case p.hasNestedJSON:
 		return "json"
@@ -258,7 +262,7 @@ func (p *columnProfile) inferType() string {
 		return "keyword"
 	case isUsual(p.matchCounts["counter"]) && p.matchCounts["counter"] >= p.matchCounts["number"] && !measureNamePattern.MatchString(words):
 		return "counter"
-	case isNumeric && isCount && isUsual(p.matchCounts["counter"]+p.ambiguousIntegerCount) && !measureNamePattern.MatchString(words):
+	case hasCounts && isUsual(p.matchCounts["counter"]+p.ambiguousIntegerCount) && !measureNamePattern.MatchString(words):
 		return "counter"
 	case isNumeric:
 		return "number"

@@ -39,23 +39,30 @@ func (r *delimitedReader) resolveQuotes(record quotedRecord) (cells []string, is
 	if r.quotes == QuotesLiteral {
 		return literalCells(), true, nil
 	}
-	if r.quotes == "" && (isTSV || isMultiline) && r.areLinesRows(record.lines) {
+	mayHaveLiteralQuotes := r.quotes == "" && (isTSV || isMultiline)
+	if mayHaveLiteralQuotes && r.areLinesRows(record.lines) {
 		isValid := record.err == nil && r.hasHeaderWidth(record.cells)
 		r.hasEscaped = r.hasEscaped || isValid && slices.ContainsFunc(record.cells, hasQuote)
+		suggestsLiteralQuotes := !r.hasEscaped && (isMultiline || r.hasLiteral)
+		isValidMultiline := isValid && isMultiline
 		switch {
-		case isTSV && (!isValid || !r.hasEscaped && (isMultiline || r.hasLiteral)):
+		case isTSV && (!isValid || suggestsLiteralQuotes):
 			r.hasLiteral = r.hasLiteral || isMultiline || !isValid
 			return literalCells(), true, nil
-		case isValid && isMultiline && (isTSV || r.mayBeUnescapedCSV(record)):
+		case isValidMultiline && (isTSV || r.mayBeUnescapedCSV(record)):
 			return nil, false, record.newAmbiguityError()
 		}
 	}
+	mayBeSeveralTSVRows := r.quotes == "" && isTSV && isMultiline
+	isUndecided := mayBeSeveralTSVRows && !r.hasEscaped
 	switch {
-	case record.err == nil && r.quotes == "" && isTSV && isMultiline && !r.hasEscaped && record.mayBeUnevenTSVRows():
+	case record.err == nil && isUndecided && record.mayBeUnevenTSVRows():
 		return nil, false, record.newAmbiguityError()
 	case record.err == nil:
-		r.hasEscaped = r.hasEscaped || !isTSV || isMultiline || r.line == r.header.line || slices.ContainsFunc(record.cells, hasQuote)
-		r.hasEnclosingQuotes = r.hasEnclosingQuotes || r.hasHeaderWidth(record.cells) && (r.line == r.header.line || !r.hasHeaderWidth(literalCells()))
+		impliesEscaping := !isTSV || isMultiline || r.line == r.header.line
+		r.hasEscaped = r.hasEscaped || impliesEscaping || slices.ContainsFunc(record.cells, hasQuote)
+		needsQuotes := func() bool { return r.line == r.header.line || !r.hasHeaderWidth(literalCells()) }
+		r.hasEnclosingQuotes = r.hasEnclosingQuotes || r.hasHeaderWidth(record.cells) && needsQuotes()
 		return record.cells, false, nil
 	case errors.Is(record.err, errRowTooLong):
 		return nil, false, record.err
@@ -119,7 +126,8 @@ func (r *delimitedReader) hasWordForNumber(record quotedRecord) bool {
 		texts := strings.Split(line, string(r.header.delimiter))
 		for index, value := range record.cells[:min(len(texts), len(record.cells))] {
 			isNumber, text := strings.ContainsAny(value, digits) && strings.Trim(value, digits+"+-.,:/ TZ") == "", strings.TrimSpace(texts[index])
-			if isNumber && text != "" && text != nullMarker && !isMissingMarker(text) && !strings.ContainsAny(text, digits) {
+			hasValue := text != "" && text != nullMarker && !isMissingMarker(text)
+			if isNumber && hasValue && !strings.ContainsAny(text, digits) {
 				return true
 			}
 		}

@@ -123,7 +123,8 @@ func openSource(input io.Reader, options *Options) (*source, error) {
 // IsCommentLine reports whether a line between JSON values is a comment or a Markdown code fence.
 func IsCommentLine(line []byte) bool {
 	line = bytes.TrimSpace(line)
-	return bytes.HasPrefix(line, []byte("#")) || bytes.HasPrefix(line, []byte("//")) || bytes.HasPrefix(line, []byte(codeFence)) && !bytes.ContainsAny(line, "{[")
+	isCodeFence := bytes.HasPrefix(line, []byte(codeFence)) && !bytes.ContainsAny(line, "{[")
+	return bytes.HasPrefix(line, []byte("#")) || bytes.HasPrefix(line, []byte("//")) || isCodeFence
 }
 
 // containsUnquoted reports whether content has text outside of quotes.
@@ -141,7 +142,8 @@ func containsUnquoted(content []byte, text string) bool {
 // hasCRLineEnds reports whether the first line of content ends in CR, and every LF is between quotes.
 func hasCRLineEnds(content []byte) bool {
 	index := bytes.IndexAny(content, "\r\n")
-	return index >= 0 && content[index] == '\r' && !bytes.HasPrefix(content[index+1:], newline) && !containsUnquoted(content, "\n")
+	endsWithBareReturn := index >= 0 && content[index] == '\r' && !bytes.HasPrefix(content[index+1:], newline)
+	return endsWithBareReturn && !containsUnquoted(content, "\n")
 }
 
 // swapLineEnds exchanges CR and LF in place.

@@ -120,7 +120,8 @@ func (r *Run) mergeOps(earlier record, ops []api.Op) error {
 	for index, position := range positions {
 		op := &r.inputOps[index]
 		// In a json field, another spelling of a number makes another op, which would not keep the position.
-		if isOverwritten[position] || position != newPosition && !op.HasIncrement && op.Hash != earlier.Ops[position].Hash {
+		isRespelled := position != newPosition && !op.HasIncrement && op.Hash != earlier.Ops[position].Hash
+		if isOverwritten[position] || isRespelled {
 			earlier.Ops[position], position = recordedOp{}, newPosition
 		}
 		if precedingIndex, isReversed := order.findReversedOp(ops[index], position); isReversed {

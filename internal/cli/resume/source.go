@@ -32,7 +32,8 @@ func (r *Run) readSourceRecords(directory, prefix string) (map[string]record, er
 		if err != nil && hasPrefix { // A damaged record of another source does not stop this one.
 			return nil, err
 		}
-		if hasPrefix && (earlier.Version == 1 || earlier.Source == r.invocation.Source) || inputPath != "" && earlier.resolvePath() == inputPath {
+		continuesSource := hasPrefix && (earlier.Version == 1 || earlier.Source == r.invocation.Source)
+		if continuesSource || inputPath != "" && earlier.resolvePath() == inputPath {
 			records[path] = earlier
 		}
 	}

@@ -21,7 +21,8 @@ const methodCheckLinks = 87
 func listRequiredLinks(layout *shardmap.Map, stopping shardmap.Node) map[shardmap.NodeID][]shardmap.NodeID {
 	links := map[shardmap.NodeID][]shardmap.NodeID{}
 	addLink := func(from, to shardmap.NodeID) {
-		if from != to && from != stopping.ID && to != stopping.ID && !slices.Contains(links[from], to) {
+		isRemainingLink := from != to && from != stopping.ID && to != stopping.ID
+		if isRemainingLink && !slices.Contains(links[from], to) {
 			links[from] = append(links[from], to)
 		}
 	}
@@ -53,7 +54,8 @@ func listRequiredLinks(layout *shardmap.Map, stopping shardmap.Node) map[shardma
 // listAffectedRouters returns the routers that read from other regions while stopping is down.
 func listAffectedRouters(layout *shardmap.Map, stopping shardmap.Node) (routers []shardmap.NodeID) {
 	for _, node := range layout.Nodes {
-		if stopping.HasRole(shardmap.RoleStorage) && node.HasRole(shardmap.RoleRouter) && node.Region == stopping.Region && node.ID != stopping.ID {
+		isLocalRouter := node.HasRole(shardmap.RoleRouter) && node.Region == stopping.Region
+		if stopping.HasRole(shardmap.RoleStorage) && isLocalRouter && node.ID != stopping.ID {
 			routers = append(routers, node.ID)
 		}
 	}

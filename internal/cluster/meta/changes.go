@@ -109,7 +109,8 @@ func (s *State) applyOnce(change Change, modify func(*State) (result uint64, err
 		return 0, err
 	}
 	isModified := next != *s
-	if isModified && hasID && (change.ID.StateVersion > s.Version || history.isSuperseded(change)) {
+	isRecordedChange := isModified && hasID
+	if isRecordedChange && (change.ID.StateVersion > s.Version || history.isSuperseded(change)) {
 		return 0, api.Errorf(api.CodeTimeout, "the request was not applied, because %q may have changed since its %s was issued", change.Targets, api.HeaderChangeID)
 	}
 	if len(change.Targets) > 0 && (isModified || hasID) {

@@ -91,7 +91,8 @@ func (s *Service) pollCopyWitnesses() {
 func (s *Service) recordCopyWitness(witness shardmap.NodeID, isWitnessConfirmed bool) {
 	storageCount, answeredCount, hasConfirmedWitness := 0, 0, false
 	for _, node := range s.Cache().listNodes() {
-		hasConfirmedWitness = hasConfirmedWitness || node.ID == witness && isWitnessConfirmed && hasPersistentDisk(node)
+		isConfirmedWitness := node.ID == witness && isWitnessConfirmed && hasPersistentDisk(node)
+		hasConfirmedWitness = hasConfirmedWitness || isConfirmedWitness
 		if node.HasRole(shardmap.RoleStorage) {
 			storageCount++
 			if s.hasAnswered(node.ID) {

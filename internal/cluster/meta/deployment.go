@@ -37,6 +37,7 @@ func (c *Cache) recordDeploymentID() {
 func (c *Cache) mayBeInNewCluster(surveyed []shardmap.Node, holders machineSet) bool {
 	return c.hasOtherDeployment.Load() && slices.ContainsFunc(surveyed, func(node shardmap.Node) bool {
 		hasNodeID := func(listed shardmap.Node) bool { return listed.ID == node.ID }
-		return slices.ContainsFunc(c.listNodes(), hasNodeID) && slices.ContainsFunc(c.options.InitialNodes, hasNodeID) && hasPersistentDisk(node) && !holders.containsMachine(node)
+		isInitialMember := slices.ContainsFunc(c.listNodes(), hasNodeID) && slices.ContainsFunc(c.options.InitialNodes, hasNodeID)
+		return isInitialMember && hasPersistentDisk(node) && !holders.containsMachine(node)
 	})
 }

@@ -60,7 +60,8 @@ func (s *Service) TrustDisk(ctx context.Context) error {
 	s.driver.post(func() {
 		if ctx.Err() == nil {
 			isIDConfirmed, isCopyConfirmed := s.Cache().confirmClusterID(), s.Cache().confirmCopy()
-			results <- s.driver.voter != nil && s.driver.voter.TrustDisk() || isIDConfirmed || isCopyConfirmed
+			isVoterUnfenced := s.driver.voter != nil && s.driver.voter.TrustDisk()
+			results <- isVoterUnfenced || isIDConfirmed || isCopyConfirmed
 		}
 	})
 	select {

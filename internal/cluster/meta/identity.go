@@ -10,7 +10,8 @@ import (
 // NewTransport returns a transport that refuses the nodes of other clusters, and those that cannot read the catalog's op format.
 func (c *Cache) NewTransport(options transport.Options) (*transport.Transport, error) {
 	identity := *c.identity.Load()
-	identity.AcceptsUndisputed = identity.ClusterID == "" && c.Current() == nil && !options.Self.ServesReads() && !hasPersistentDisk(options.Self)
+	isStateless := !options.Self.ServesReads() && !hasPersistentDisk(options.Self)
+	identity.AcceptsUndisputed = identity.ClusterID == "" && c.Current() == nil && isStateless
 	c.identity.Store(&identity)
 	options.GetIdentity = c.identity.Load
 	options.UnrestrictedMethods = append(options.UnrestrictedMethods, methodPoll)

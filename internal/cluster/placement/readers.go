@@ -27,8 +27,11 @@ func AssignSources(draft *shardmap.Map) {
 			}
 			best := slices.MinFunc(candidates, func(a, b shardmap.Node) int { return cmp.Compare(readerCounts[a.ID], readerCounts[b.ID]) })
 			source, found := draft.FindNode(reader.Source)
-			needsSource := !found || source.IsDead || (source.IsDraining && draft.ListReadableShards(source.ID).IsEmpty())
-			if needsSource || (isBalancing && source.IsActive() && readerCounts[source.ID] > readerCounts[best.ID]+1 && !hasDrainingStorage(draft, reader.Region)) {
+			isDrained := func() bool { return source.IsDraining && draft.ListReadableShards(source.ID).IsEmpty() }
+			needsSource := !found || source.IsDead || isDrained()
+			hasExcessReaders := func() bool { return source.IsActive() && readerCounts[source.ID] > readerCounts[best.ID]+1 }
+			shouldRebalance := func() bool { return isBalancing && hasExcessReaders() && !hasDrainingStorage(draft, reader.Region) }
+			if needsSource || shouldRebalance() {
 				readerCounts[reader.Source]--
 				readerCounts[best.ID]++
 				draft.Nodes[index].Source = best.ID

@@ -142,8 +142,10 @@ func (r Replicas) ListJoiningMembers() (joining []Member) {
 
 // HasNode reports whether node holds one of Members.
 func (r Replicas) HasNode(node NodeID) bool {
-	return slices.Contains(r.Full, node) || slices.Contains(r.Log, node) ||
-		r.Next != nil && (slices.Contains(r.Next.Full, node) || slices.Contains(r.Next.Log, node)) ||
+	isActive := slices.Contains(r.Full, node) || slices.Contains(r.Log, node)
+	isJoining := r.Next != nil && (slices.Contains(r.Next.Full, node) || slices.Contains(r.Next.Log, node))
+	return isActive ||
+		isJoining ||
 		slices.ContainsFunc(r.Retired, func(retired RetiredPair) bool {
 			return retired.Pair[0].Node == node || retired.Pair[1].Node == node
 		})

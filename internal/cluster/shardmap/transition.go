@@ -84,7 +84,8 @@ func isSealed(id shard.ID, retired RetiredPair, reports map[NodeID]Progress, lay
 	isLost := func(index int) bool { return layout.IsLostInPair(retired.Pair[index].Node, retired.Pair[1-index].Node) }
 	for index, member := range retired.Pair {
 		for _, seal := range reports[member.Node].Seals {
-			if seal.Shard == id && seal.Retired == retired && (seal.IsSynchronized || isLost(1-index)) {
+			isSamePair := seal.Shard == id && seal.Retired == retired
+			if isSamePair && (seal.IsSynchronized || isLost(1-index)) {
 				return true
 			}
 		}

@@ -32,8 +32,9 @@ type Expiry struct {
 // IsDue reports whether an entity had expired before the horizon, and has had no register written since.
 func (x *Expiry) IsDue(entity *Entity) bool {
 	retention := x.Collection.Retention
-	return !entity.Purged && retention.ChangedAt <= x.Horizon.UnixMicro() &&
-		entity.FindLatestWrite() < hlc.FromTime(x.Horizon) && entity.IsExpired(retention, retention.ComputeCutoff(x.Horizon))
+	isSettled := !entity.Purged && retention.ChangedAt <= x.Horizon.UnixMicro() &&
+		entity.FindLatestWrite() < hlc.FromTime(x.Horizon)
+	return isSettled && entity.IsExpired(retention, retention.ComputeCutoff(x.Horizon))
 }
 
 // Clearing builds the clearing op of one entity. It is a single op, because a crash or a split could separate two.

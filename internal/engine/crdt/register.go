@@ -43,7 +43,8 @@ const (
 // isAfter agrees with compareVersions.
 func (w *registerWrite) isAfter(other *registerWrite) bool {
 	order := cmp.Or(w.stamp.Compare(other.stamp), cmp.Compare(w.integer, other.integer))
-	return order > 0 || order == 0 && isSetBasis(w.value) && bytes.Compare(w.value, other.value) > 0
+	winsTie := order == 0 && isSetBasis(w.value) && bytes.Compare(w.value, other.value) > 0
+	return order > 0 || winsTie
 }
 
 func (f *Field) getWrite() registerWrite { return registerWrite{f.ID, f.Stamp, f.Value, f.Initial} }

@@ -34,7 +34,8 @@ func (c *SetCursor) Next() bool {
 	}
 	value := c.unread[start:end:end]
 	fingerprint := fingerprintKey(value)
-	if fingerprint <= c.Fingerprint && c.Value != nil && (fingerprint < c.Fingerprint || !canFollow(value, c.Value)) {
+	mayBeOutOfOrder := fingerprint <= c.Fingerprint && c.Value != nil
+	if mayBeOutOfOrder && (fingerprint < c.Fingerprint || !canFollow(value, c.Value)) {
 		return c.stopWithError("is out of order")
 	}
 	c.Fingerprint, c.Value, c.Removed, c.unread = fingerprint, value, header&1 != 0, c.unread[end:]

@@ -136,8 +136,10 @@ func (a *Assessment) assessOp(s *Store, payload []byte) (impact Impact) {
 		}
 	}
 	sets, adds, removes := a.op.HasChange(operation.KindSet) || a.op.HasChange(operation.KindSetCounter), a.op.HasChange(operation.KindAdd), a.op.HasChange(operation.KindRemove)
+	becomesVisible := !isVisible && (sets || a.op.Lifecycle == operation.LifecycleRestore)
+	addsElements := isLarge && adds
 	switch {
-	case addedBytes > 0 || isLarge && adds || !isVisible && (sets || a.op.Lifecycle == operation.LifecycleRestore):
+	case addedBytes > 0 || addsElements || becomesVisible:
 		impact.Growth, impact.IndexBytes, impact.BuildBytes = GrowthData, indexBytes, buildBytes
 	case !exists:
 		impact.Growth = GrowthSignal
@@ -151,8 +153,10 @@ func (a *Assessment) assessOp(s *Store, payload []byte) (impact Impact) {
 		}
 		adds = false // It frees the map, so it is the way back below the limit.
 	}
-	exceedsLimit := adds && size.countedBytes >= api.MaxEntitySetBytes || removes && size.countedBytes >= api.MaxEntitySetBytes*3/2
-	isTooLarge := exceedsLimit || (adds || removes) && size.storedBytes >= maxStoredSetBytes
+	exceedsAddLimit := adds && size.countedBytes >= api.MaxEntitySetBytes
+	exceedsLimit := exceedsAddLimit || removes && size.countedBytes >= api.MaxEntitySetBytes*3/2
+	changesSets := adds || removes
+	isTooLarge := exceedsLimit || changesSets && size.storedBytes >= maxStoredSetBytes
 	if isTooLarge && (adds || !size.filters.removesPresentElements(&a.op)) {
 		impact.ExceedsLimit = exceedsLimit && (adds || size.filters != nil)
 		impact.ExceedsStoredSize, a.sampled = !impact.ExceedsLimit, append(a.sampled, target)

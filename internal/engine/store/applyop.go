@@ -83,8 +83,9 @@ func (s *shardState) applyChanges(op *operation.Op, kinds uint, target *entityRe
 	if changesSet {
 		s.applySetChanges(op, target, stamp)
 	}
+	editsVisibleEntity := writesRegister && isVisible
 	switch {
-	case writesRegister && isVisible && s.isCertainToWin(op, target, stamp) && s.tryApplyWinningEdit(op, target, stamp):
+	case editsVisibleEntity && s.isCertainToWin(op, target, stamp) && s.tryApplyWinningEdit(op, target, stamp):
 	case writesRegister || !isVisible && changesSet: // An entity that has a set always has a record.
 		return s.rewriteEntity(op, target, stamp, exists)
 	case kinds&(1<<operation.KindDecayedIncrement) != 0:
@@ -170,7 +171,7 @@ func (s *shardState) writeElements(changes []operation.Change, target *entityRef
 			rest = rest[1:]
 			continue
 		}
-		for length < len(rest) && crdt.IsSetChange(&rest[length]) && rest[length].Field == first.Field && rest[length].Timestamp == first.Timestamp {
+		for length < len(rest) && isSameSetWrite(first, &rest[length]) {
 			length++
 		}
 		shared := stamp.ForChange(first)
@@ -315,4 +316,9 @@ func (i *entityIndexer) collectValues(target collection, entity *crdt.Entity) []
 		i.values = append(i.values, value)
 	}
 	return i.values
+}
+
+// isSameSetWrite reports whether next changes the set of first, at the same time.
+func isSameSetWrite(first, next *operation.Change) bool {
+	return crdt.IsSetChange(next) && next.Field == first.Field && next.Timestamp == first.Timestamp
 }

@@ -16,12 +16,14 @@ import (
 // value, and stays later than the entity's previous writes of registers and of the deleted mark.
 func (s *shardState) isCertainToWin(op *operation.Op, target *entityReference, stamp crdt.Stamp) bool {
 	latestWrite := min(s.latestFrozenWrite, max(s.latestLoadedWrite, s.store.writeTimes.getBound(target.hash)))
-	if op.Lifecycle == operation.LifecyclePurge || op.IsDuplicate || op.ClearedThrough != 0 || stamp.LowerBound().Timestamp <= latestWrite {
+	isSpecial := op.Lifecycle == operation.LifecyclePurge || op.IsDuplicate || op.ClearedThrough != 0
+	if isSpecial || stamp.LowerBound().Timestamp <= latestWrite {
 		return false
 	}
 	for position := range op.Changes {
 		change := &op.Changes[position]
-		if change.Kind == operation.KindInitial || change.Kind == operation.KindSetCounter ||
+		setsCounter := change.Kind == operation.KindInitial || change.Kind == operation.KindSetCounter
+		if setsCounter ||
 			change.Kind == operation.KindSet && cmp.Or(change.Timestamp, stamp.Timestamp) <= latestWrite {
 			return false
 		}

@@ -207,7 +207,8 @@ func (s *shardState) dropEntity(target *entityReference, due *dueEntity) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.drainQueue()
-	if s.active != due.active || s.active.entities.Find(target.key) != 0 || target.index.Contains(target.id) || target.index.IsRetired() {
+	mayBeChanged := s.active != due.active || s.active.entities.Find(target.key) != 0
+	if mayBeChanged || target.index.Contains(target.id) || target.index.IsRetired() {
 		return
 	}
 	s.active.entities.Replace(s.active.entities.Insert(target.key))

@@ -80,7 +80,8 @@ func (k *keyScan) selectBufferedKeys(maxCount int) (selected [][]byte) {
 	for _, keys := range k.bufferedKeys {
 		for key := range keys {
 			yielder.Advance(16)
-			if key[0] == k.afterKey[0] && bytes.Compare(key, k.afterKey) > 0 && (highestKey == nil || bytes.Compare(key, highestKey) < 0) {
+			followsStart := key[0] == k.afterKey[0] && bytes.Compare(key, k.afterKey) > 0
+			if followsStart && (highestKey == nil || bytes.Compare(key, highestKey) < 0) {
 				selected = append(selected, key)
 			}
 			if len(selected) == 2*maxCount {

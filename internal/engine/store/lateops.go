@@ -53,7 +53,8 @@ func (s *Store) NeedsResend(payload []byte, sentAfter hlc.Timestamp, deadline ti
 	defer s.endCall()
 	mayRead := time.Now().Before(deadline)
 	var op operation.Op
-	if op.DecodeAbridged(payload) != nil || op.WindowMillis == 0 || op.Lifecycle == operation.LifecyclePurge || s.lateOps.wasRefused(op.Identity) {
+	isExempt := op.DecodeAbridged(payload) != nil || op.WindowMillis == 0 || op.Lifecycle == operation.LifecyclePurge
+	if isExempt || s.lateOps.wasRefused(op.Identity) {
 		return false
 	}
 	state, target, err := s.resolveEntity(op.Collection, op.ID)
@@ -156,7 +157,8 @@ func (w *newerWriteSearch) mayConflictInSet(field schema.FieldID) bool {
 		return slices.ContainsFunc(w.op.ListWeightsWrites(field), func(write weights.Write) bool { return !write.IsAdditive() })
 	}
 	latestRemove := w.shard.store.removeTimes.getBound(w.target.hash, field, w.shard.store.options.Now())
-	return hasChange(operation.KindRemove) || hasChange(operation.KindAdd) && (w.op.EncodedSets != nil || latestRemove.UnixMilli() > w.op.Identity.UnixMilli())
+	mayFollowRemove := w.op.EncodedSets != nil || latestRemove.UnixMilli() > w.op.Identity.UnixMilli()
+	return hasChange(operation.KindRemove) || hasChange(operation.KindAdd) && mayFollowRemove
 }
 
 // findChange returns the position of the op's first change that does not precede element of field.

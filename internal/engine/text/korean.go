@@ -68,7 +68,8 @@ func isParticleSeries(ending particleFlags, suffix []byte) bool {
 	for length := syllableBytes; length <= len(suffix); length += syllableBytes {
 		first, rest := suffix[:length], suffix[length:]
 		flags := particles[string(first)]
-		if flags&ending != 0 && (len(rest) == 0 || flags&chainable != 0 && isParticleSeries(classifyEnding(first), rest)) {
+		continuesSeries := func() bool { return flags&chainable != 0 && isParticleSeries(classifyEnding(first), rest) }
+		if flags&ending != 0 && (len(rest) == 0 || continuesSeries()) {
 			return true
 		}
 	}
@@ -82,7 +83,8 @@ func findStems(word []byte) iter.Seq[[]byte] {
 		for length := max(syllableBytes, len(word)-maxParticleBytes); length < len(word); length += syllableBytes {
 			stem, suffix := word[:length], word[length:]
 			first, _ := utf8.DecodeRune(suffix)
-			isAmbiguous := string(suffix) == "이" || string(suffix) == "도" || length == syllableBytes && !strings.ContainsRune("은는을를에으", first)
+			mayEndNoun := string(suffix) == "이" || string(suffix) == "도"
+			isAmbiguous := mayEndNoun || length == syllableBytes && !strings.ContainsRune("은는을를에으", first)
 			if !isAmbiguous && isParticleSeries(classifyEnding(stem), suffix) && !yield(stem) {
 				return
 			}

@@ -89,8 +89,10 @@ func (a *Analyzer) normalizeByCharacter(text []byte) bool {
 	n := normalizer{output: append(a.normalized[:0], padding...), start: len(padding)}
 	for len(text) > 0 {
 		character, size := utf8.DecodeRune(text)
-		switch current := findFolding(character); {
-		case current.class() == n.class && n.class.isLetter() && !n.hasPendingBreak && n.previousInput != thaiNikhahit:
+		current := findFolding(character)
+		continuesLetters := current.class() == n.class && n.class.isLetter()
+		switch {
+		case continuesLetters && !n.hasPendingBreak && n.previousInput != thaiNikhahit:
 			n.checkCombiningClass(current.combiningClass())
 			n.start, n.output = len(n.output), utf8.AppendRune(n.output, current.character())
 		case current.class() == classExpansion:
@@ -168,7 +170,9 @@ func removeThousandsSeparators(normalized []byte) []byte {
 		return normalized
 	}
 	for rest := normalized[length:]; len(rest) > 0; rest = rest[1:] {
-		if rest[0] == ',' && isDigit(normalized[length-1]) && isDigit(rest[1]) && isDigit(rest[2]) && isDigit(rest[3]) && !isDigit(rest[4]) {
+		precedesThreeDigits := func() bool { return isDigit(rest[1]) && isDigit(rest[2]) && isDigit(rest[3]) }
+		followsDigit := rest[0] == ',' && isDigit(normalized[length-1])
+		if followsDigit && precedesThreeDigits() && !isDigit(rest[4]) {
 			continue
 		}
 		normalized[length] = rest[0]

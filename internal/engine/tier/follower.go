@@ -128,7 +128,8 @@ func (f *Follower) publish(next source, invalidatesViews bool) {
 	if invalidatesViews {
 		c.generation.Add(1)
 	}
-	if invalidatesViews || next.current != f.published.current || next.stale != f.published.stale || !f.published.isUsable(next.asOf) {
+	changesShards := next.current != f.published.current || next.stale != f.published.stale
+	if invalidatesViews || changesShards || !f.published.isUsable(next.asOf) {
 		c.view.Store(nil)
 	}
 	f.published = next
@@ -242,5 +243,6 @@ func isIndexValue(value schema.Value, fieldType schema.Type, dimensions int) boo
 		return fieldType == schema.TypeKeywords && reader.Err() == nil
 	}
 	// The index uses bit 62 of a timestamp to mark that it has a score time.
-	return value.Type() == fieldType && value.IsWellFormed() && (!value.IsTimestamp() || value.Int64() < 1<<62)
+	isWellTyped := value.Type() == fieldType && value.IsWellFormed()
+	return isWellTyped && (!value.IsTimestamp() || value.Int64() < 1<<62)
 }

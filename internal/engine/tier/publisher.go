@@ -78,7 +78,8 @@ func (p *Publisher) HandlePoll(body []byte, call Call, now time.Time) {
 	}
 	isAwaited := p.gate.confirm(s.lease, s.sentAsOf, now)
 	// The driver's timer is already set for the usual time of the next update.
-	if isAwaited || s.hasWork() || !s.getDueTime().After(now) || !s.getDueTime().Equal(previousDueTime) {
+	needsWakeup := func() bool { return !s.getDueTime().After(now) || !s.getDueTime().Equal(previousDueTime) }
+	if isAwaited || s.hasWork() || needsWakeup() {
 		p.Wake()
 	}
 }

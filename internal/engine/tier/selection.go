@@ -66,7 +66,8 @@ type selection struct {
 func (s *selection) isBehind() bool { return len(s.pending) > 0 }
 
 func (s *selection) hasWork() bool {
-	return s.hasNewRules || s.withdrawsShards || len(s.unswept) > 0 || s.isLoadStepDue()
+	hasChangedScope := s.hasNewRules || s.withdrawsShards
+	return hasChangedScope || len(s.unswept) > 0 || s.isLoadStepDue()
 }
 
 // extendUpdate adds the changes since the last call to the subscription's update, and then up to loadBytes for a load.

@@ -129,7 +129,8 @@ func (s *subscription) advance(now time.Time, hasDueUpdate bool) error {
 	u := &s.update
 	serving := u.current.Union(u.stale)
 	s.sentAsOf = now
-	if !isDue && !u.hasBounds && len(u.changes)+len(u.evictions) == 0 && serving == s.serving && !s.hasWork() {
+	isEmpty := !u.hasBounds && len(u.changes)+len(u.evictions) == 0 && serving == s.serving
+	if !isDue && isEmpty && !s.hasWork() {
 		// The copy has every change that concerns it, so the writes need no message.
 		if isAwaited := gate.confirm(s.lease, now, now); isAwaited {
 			s.publisher.Wake()

@@ -26,7 +26,8 @@ func (f asyncFS) Unwrap() vfs.FS { return f.FS }
 func (f asyncFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(path, category)
 	// Without direct I/O, the kernel would perform the write within the call that submits it.
-	if err != nil || category != segmentCategory || runtime.GOMAXPROCS(0) > 1 || !setDirect(file, true) || getAsyncQueue() == nil {
+	needsNoQueue := err != nil || category != segmentCategory || runtime.GOMAXPROCS(0) > 1
+	if needsNoQueue || !setDirect(file, true) || getAsyncQueue() == nil {
 		return file, err
 	}
 	return asyncSegment{file, getAsyncQueue()}, nil

@@ -71,7 +71,8 @@ func (w *segmentWriter) writeFrame(location Location, record []byte) (next Locat
 	size := w.allocateBlocks(start.offset(), next.offset())
 	err = w.writeBuffer(start.offset(), size)
 	// Some file systems accept the flag and then refuse the alignment.
-	if w.isDirect && location.offset() == 0 && errors.Is(err, syscall.EINVAL) && setDirect(w.File, false) {
+	isFirstDirectWrite := w.isDirect && location.offset() == 0
+	if isFirstDirectWrite && errors.Is(err, syscall.EINVAL) && setDirect(w.File, false) {
 		w.isDirect = false
 		err = w.writeBuffer(0, size)
 	}

@@ -163,7 +163,8 @@ func (c *Cluster) findNearestRoundTrip(ctx context.Context, router *api.NodeStat
 	}
 	for _, node := range status.Nodes {
 		roundTrip := time.Duration(node.RoundTripMS * float64(time.Millisecond))
-		if node.Reachable && node.Region != router.Region && (nearest == 0 || roundTrip < nearest) {
+		isRemote := node.Reachable && node.Region != router.Region
+		if isRemote && (nearest == 0 || roundTrip < nearest) {
 			nearest = roundTrip
 		}
 	}
@@ -210,7 +211,8 @@ func (c *Cluster) putSchema(ctx context.Context, collection string, schema api.S
 	for start := time.Now(); ; {
 		_, err := c.client.PutSchema(ctx, collection, schema)
 		code := client.GetCode(err)
-		if code != api.CodeSchemaLeaderUnreachable && code != api.CodeOutcomeUnknown || time.Since(start) > time.Minute || !concurrency.Sleep(ctx, 200*time.Millisecond) {
+		isFinal := code != api.CodeSchemaLeaderUnreachable && code != api.CodeOutcomeUnknown
+		if isFinal || time.Since(start) > time.Minute || !concurrency.Sleep(ctx, 200*time.Millisecond) {
 			return err
 		}
 	}

@@ -223,7 +223,8 @@ func (c *httpConnection) mayFailBack() bool {
 }
 
 func (c *httpConnection) attemptRequest(methodAndPath string, appendBody func([]byte) []byte) error {
-	if c.socket != nil && time.Until(c.refreshTime) < 0 && (c.mayFailBack() || c.extendDeadline() != nil) {
+	isDueForRefresh := c.socket != nil && time.Until(c.refreshTime) < 0
+	if isDueForRefresh && (c.mayFailBack() || c.extendDeadline() != nil) {
 		c.Close()
 	}
 	if c.socket == nil {

@@ -208,7 +208,8 @@ func (s *session) startMonitors(ctx context.Context) (stopMonitors func()) {
 // offerHeadline makes a standard trial the headline, unless a passing one outranks it.
 func (s *session) offerHeadline(result *TrialResult) {
 	current := s.report.Headline
-	if current == nil || len(listFailedGates(current.Gates)) > 0 || result.hasPassed() && result.Rate >= current.QueryRate {
+	hasNoPassingResult := current == nil || len(listFailedGates(current.Gates)) > 0
+	if hasNoPassingResult || result.hasPassed() && result.Rate >= current.QueryRate {
 		s.report.Headline = result.Phases[len(result.Phases)-1]
 	}
 }

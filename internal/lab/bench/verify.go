@@ -48,7 +48,8 @@ func (s *session) waitForConvergence(ctx context.Context, timeout time.Duration)
 	for start := time.Now(); ; {
 		elapsed = time.Since(start)
 		divergentCount, err = s.system.CountDivergentShards(ctx)
-		if err == nil && divergentCount == 0 || elapsed >= timeout || !concurrency.Sleep(ctx, 250*time.Millisecond) {
+		hasConverged := err == nil && divergentCount == 0
+		if hasConverged || elapsed >= timeout || !concurrency.Sleep(ctx, 250*time.Millisecond) {
 			return elapsed, divergentCount, err
 		}
 	}

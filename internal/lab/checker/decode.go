@@ -207,7 +207,7 @@ func (s *scanner) readLiteral() []byte {
 	s.peekByte()
 	rest := s.input[s.offset:]
 	for length, next := range rest {
-		if next == ',' || next == '}' || next == ']' || next <= ' ' {
+		if isValueEnd(next) || next <= ' ' {
 			rest = rest[:length]
 			break
 		}
@@ -256,11 +256,13 @@ func (s *scanner) appendIntegers(values []int) []int {
 	return values
 }
 
+func isValueEnd(next byte) bool { return next == ',' || next == '}' || next == ']' }
+
 // skipValue advances to the comma or bracket that ends the current value.
 func (s *scanner) skipValue() {
 	for depth := 0; ; {
 		switch next := s.peekByte(); {
-		case next == 0, depth == 0 && (next == ',' || next == '}' || next == ']'):
+		case next == 0, depth == 0 && isValueEnd(next):
 			return
 		case next == '"':
 			s.readString()

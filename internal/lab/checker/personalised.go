@@ -72,7 +72,8 @@ func checkPersonalisedOrder(hits []Hit) error {
 			continue
 		}
 		isAfterLastRanked := !slices.ContainsFunc(hits[position:], func(later Hit) bool { return !later.IsExplored })
-		if len(open) == 0 || position > open[0] || (position < open[0] && !isAfterLastRanked) {
+		isEarly := func() bool { return position < open[0] && !isAfterLastRanked }
+		if len(open) == 0 || position > open[0] || isEarly() {
 			return fmt.Errorf("hit v%d is explored at position %d, expected one of %v", hits[position].Item, position, open)
 		}
 		open = open[1:]
@@ -98,7 +99,8 @@ func (h *History) listPersonalisedBoosts(weights *workload.InterestWeights, item
 			if topics := h.workload.Topics(item, revision); weights != nil {
 				gain = weights.ComputeGain(topics.Values())
 			}
-			if (!versions.mustFollow && !yield(gain)) || (versions.mayFollow && !yield(gain+workload.FollowBoost)) {
+			isStopped := !versions.mustFollow && !yield(gain)
+			if isStopped || (versions.mayFollow && !yield(gain+workload.FollowBoost)) {
 				return
 			}
 		}

@@ -182,7 +182,9 @@ func (p *process) checkState(id shard.ID) {
 func findWinner(ops []*op, vector stream.Vector) (winner *op) {
 	var latest hlc.Timestamp
 	for _, op := range ops {
-		if stamp := op.computeStamp(vector); stamp > latest || stamp != 0 && stamp == latest && encodeMarker(op.index) > encodeMarker(winner.index) {
+		stamp := op.computeStamp(vector)
+		winsTie := stamp != 0 && stamp == latest && encodeMarker(op.index) > encodeMarker(winner.index)
+		if stamp > latest || winsTie {
 			latest, winner = stamp, op
 		}
 	}

@@ -12,7 +12,8 @@ import (
 // precedes reports whether the clients were promised that later wins over o. It uses only what they sent and received.
 func (o *op) precedes(later *op) bool {
 	hasEnded := o.token != 0 && o.endedAt <= later.createdAt && o.index < later.index
-	return hasEnded && (o.token <= later.after || o.endedAt+2*hlc.MaxSkew < later.createdAt) || slices.Contains(later.predecessors, o)
+	isEarlier := o.token <= later.after || o.endedAt+2*hlc.MaxSkew < later.createdAt
+	return hasEnded && isEarlier || slices.Contains(later.predecessors, o)
 }
 
 // checkWriteOrder fails if value, the register of target at vector, is that of an op which precedes another applied one.
@@ -39,8 +40,10 @@ func (w *world) isOrderPromised(op *op, vector stream.Vector) bool {
 	isLate := func(copied loggedCopy) bool {
 		return copied.Timestamp.Time().Sub(wallClockStart) > op.createdAt+window
 	}
-	return slices.ContainsFunc(op.copies, isCovered) && (len(op.copies) == 1 || !slices.ContainsFunc(op.copies, isLate)) &&
-		!w.forfeited[op] && !slices.Contains(w.history.unprovable, op) || op.expiresAt != 0
+	hasOrderedCopies := slices.ContainsFunc(op.copies, isCovered) && (len(op.copies) == 1 || !slices.ContainsFunc(op.copies, isLate))
+	isPromised := !w.forfeited[op] && !slices.Contains(w.history.unprovable, op)
+	return hasOrderedCopies &&
+		isPromised || op.expiresAt != 0
 }
 
 // computeStamp returns the timestamp at which the copies of op in vector take effect, or 0 if there are none.

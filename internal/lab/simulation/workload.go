@@ -270,8 +270,10 @@ func (p *process) finishWrite(write *replication.Write) {
 		if isExpired && w.now-op.createdAt-op.clockOffset < w.scenario.retryWindow || failure.Code == api.CodeInvalidToken {
 			w.failf("clock", "%s refuses op %d with %s after %v", p.ID, op.index, failure.Code, w.now-op.createdAt)
 		}
-		isExpired = isExpired || (op.expiresAt != 0 || isRouted) && failure.Code == api.CodeTimeout
-		if !isExpired && !isTokenPending && sent.active.Contains(op.entity.shard) && p.mustAcknowledge(op.entity.shard) {
+		hasTimedOut := (op.expiresAt != 0 || isRouted) && failure.Code == api.CodeTimeout
+		isExpired = isExpired || hasTimedOut
+		isUnexpected := !isExpired && !isTokenPending
+		if isUnexpected && sent.active.Contains(op.entity.shard) && p.mustAcknowledge(op.entity.shard) {
 			w.failf("availability", "%s fails op %d with %s under a single fault", p.ID, op.index, failure.Code)
 		}
 	}

@@ -26,7 +26,9 @@ func FormatID(prefix byte, index uint32) string { return string(AppendID(nil, pr
 
 // ParseID is the inverse of AppendID.
 func ParseID(id []byte, prefix byte) (index uint32, ok bool) {
-	if len(id) < 2 || len(id) > 11 || id[0] != prefix || (id[1] == '0' && len(id) > 2) {
+	hasWrongLength := len(id) < 2 || len(id) > 11
+	hasLeadingZero := func() bool { return id[1] == '0' && len(id) > 2 }
+	if hasWrongLength || id[0] != prefix || hasLeadingZero() {
 		return 0, false
 	}
 	var value uint64

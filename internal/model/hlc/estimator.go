@@ -141,7 +141,7 @@ func (e *Estimator) Update(now time.Duration, ownWall time.Time) {
 		}
 	} else if e.start.Level != LevelConfirmed {
 		e.updateUnconfirmed(now, ownWall, walls, timesByLevel[LevelLocal], timesByLevel[LevelUnknown])
-	} else if agreed, isAgreed := findLocalAgreement(walls, e.anchor); isAgreed && e.start.Time.Sub(e.anchor).Abs() > minJump && agreed.Sub(e.anchor).Abs() <= MaxSkew && e.hasReturnedClock() {
+	} else if agreed, isAgreed := findLocalAgreement(walls, e.anchor); isAgreed && e.undoesJump(agreed) {
 		e.start.Time = agreed // The clocks in reach have undone their jump during a split.
 	}
 	if e.start.Level != LevelConfirmed {
@@ -190,12 +190,14 @@ func (e *Estimator) getAgreedTime() time.Time {
 func (e *Estimator) updateUnconfirmed(now time.Duration, ownWall time.Time, walls, localTimes, unknownTimes []time.Time) {
 	hasWaited := now-e.firstSampleAt >= localLevelDelay
 	possibleWalls := slices.DeleteFunc(slices.Clone(walls), func(wall time.Time) bool { return e.lowerBound.Sub(wall) > minJump })
-	switch agreed, isAgreed := findLocalAgreement(walls, e.getAgreedTime()); {
+	agreed, isAgreed := findLocalAgreement(walls, e.getAgreedTime())
+	isUndecided := e.start.Level == LevelUnknown && hasWaited && len(walls) >= 2
+	switch {
 	case isAgreed && hasWaited:
 		e.start = Reading{Time: agreed, Level: LevelLocal}
 	case len(localTimes) > 0 && (e.start.Level == LevelUnknown || e.ownMachine == ""):
 		e.start = Reading{Time: findMedian(localTimes), Level: LevelLocal}
-	case e.start.Level == LevelUnknown && hasWaited && len(walls) >= 2 && !e.lowerBound.IsZero() && len(possibleWalls) > 0:
+	case isUndecided && !e.lowerBound.IsZero() && len(possibleWalls) > 0:
 		// The lower bound breaks a tie, so that a region with one wrong clock of two takes writes.
 		e.start = Reading{Time: slices.MinFunc(possibleWalls, time.Time.Compare), Level: LevelLocal}
 	case e.start.Level == LevelUnknown:
@@ -247,4 +249,9 @@ func findAgreement(walls []time.Time, quorum int, previous time.Time) (agreed ti
 		}
 	}
 	return agreed, agreeingCount >= quorum
+}
+
+// undoesJump reports whether agreed is back at the anchor from which the estimate has jumped.
+func (e *Estimator) undoesJump(agreed time.Time) bool {
+	return e.start.Time.Sub(e.anchor).Abs() > minJump && agreed.Sub(e.anchor).Abs() <= MaxSkew && e.hasReturnedClock()
 }

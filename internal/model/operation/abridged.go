@@ -71,7 +71,8 @@ func skipShortElements(reader *codec.Reader, unread []byte, listed []Change) (si
 	field, firstKind, lastKind := byte(listed[0].Field), byte(listed[0].Kind), byte(listed[len(listed)-1].Kind)
 	for end := min(len(unread)-headerSize-0x80, chunkBytes); sizeBytes < end; {
 		header := unread[sizeBytes:][:headerSize]
-		if header[0] != firstKind && header[0] != lastKind || header[1] != field || header[2] >= 0x80 {
+		hasOtherKind := header[0] != firstKind && header[0] != lastKind
+		if hasOtherKind || header[1] != field || header[2] >= 0x80 {
 			break
 		}
 		sizeBytes += headerSize + int(header[2])

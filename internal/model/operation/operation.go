@@ -203,7 +203,8 @@ func (c *Change) readFrom(reader *codec.Reader) {
 	default:
 		c.Bytes = reader.Bytes()
 	}
-	if (c.Kind == KindSet || c.Kind == KindSetCounter) && !schema.Value(c.Bytes).IsWellFormed() || c.Kind == KindDecayedSum && len(c.Bytes) != decay.SumSize {
+	hasMalformedValue := (c.Kind == KindSet || c.Kind == KindSetCounter) && !schema.Value(c.Bytes).IsWellFormed()
+	if hasMalformedValue || c.Kind == KindDecayedSum && len(c.Bytes) != decay.SumSize {
 		reader.Failf("invalid value for field %d", c.Field)
 	}
 }

@@ -103,7 +103,8 @@ func (b *BoostBounds) isShadowed(plan *Plan, scope *Scope, position int) bool {
 func (b *BoostBounds) limitAddends(scope *Scope, field *summedField, isSingle bool) {
 	if replacesSingle := isSingle && field.single.isFull(); replacesSingle || field.all.isFull() {
 		lowest := slices.IndexFunc(b.addends, func(source *Source) bool {
-			return source.Operator == OperatorIn && source.Field == field.id && (!replacesSingle || hasSingleKey(scope, source))
+			isOfField := source.Operator == OperatorIn && source.Field == field.id
+			return isOfField && (!replacesSingle || hasSingleKey(scope, source))
 		})
 		field.countAddend(hasSingleKey(scope, b.addends[lowest]), -1)
 		b.addends = slices.Delete(b.addends, lowest, lowest+1)

@@ -34,7 +34,8 @@ func (r *EntityRead) HasField(id schema.FieldID) bool {
 // AppendTo encodes the read. An empty id announces options and precedes the real one.
 func (r *EntityRead) AppendTo(buffer []byte) []byte {
 	buffer = append(buffer, byte(r.Collection))
-	if r.HasFields || r.IncludesDeleted || r.HasCutoff || r.ClearedVersion != 0 || len(r.ID) == 0 {
+	selectsContent := r.HasFields || r.IncludesDeleted || r.HasCutoff
+	if selectsContent || r.ClearedVersion != 0 || len(r.ID) == 0 {
 		buffer = codec.AppendBool(codec.AppendBool(codec.AppendBytes(buffer, ""), r.IncludesDeleted), r.HasFields)
 		buffer = codec.AppendVarint(codec.AppendBool(AppendIndexes(buffer, r.Fields), r.HasCutoff), r.Cutoff)
 		buffer = codec.AppendUvarint(buffer, r.ClearedVersion)

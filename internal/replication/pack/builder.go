@@ -176,13 +176,15 @@ func (b *Builder) isSameBody(x, y sortKey) bool {
 // canShare reports whether the rows of equal templates may use one. A row that is ordered by its identity needs its own.
 func (b *Builder) canShare(keys []sortKey) bool {
 	hasIdentity := func(key sortKey) bool { return b.templates[key.index].hasIdentity }
-	return b.templates[keys[0].index].decodeOp(&b.op) == nil && !slices.ContainsFunc(b.op.Changes, preventsSharing) &&
+	canShare := b.templates[keys[0].index].decodeOp(&b.op) == nil && !slices.ContainsFunc(b.op.Changes, preventsSharing)
+	return canShare &&
 		(b.op.Commutes() || !slices.ContainsFunc(keys, hasIdentity))
 }
 
 // preventsSharing reports whether change is an increment whose integer cannot be multiplied by a number of entries.
 func preventsSharing(change operation.Change) bool {
-	return change.Kind == operation.KindDecayedIncrement || change.Kind == operation.KindDecayedSum || change.Kind == operation.KindIncrement && isLargeAmount(change.Integer)
+	isDecayed := change.Kind == operation.KindDecayedIncrement || change.Kind == operation.KindDecayedSum
+	return isDecayed || change.Kind == operation.KindIncrement && isLargeAmount(change.Integer)
 }
 
 func isLargeAmount(amount int64) bool { return amount > maxSharedAmount || amount < -maxSharedAmount }

@@ -144,7 +144,8 @@ func (c *Coalescer) NextOp(op *operation.Op) (timestamp hlc.Timestamp, found boo
 				return 0, false, err
 			}
 			// Another catalog version may mean another collection with the same id.
-			if found && (c.isOrderedByIdentity(use) || c.decoded.ClearedThrough != op.ClearedThrough || c.decoded.CatalogVersion != op.CatalogVersion) {
+			hasOtherHeader := c.decoded.ClearedThrough != op.ClearedThrough || c.decoded.CatalogVersion != op.CatalogVersion
+			if found && (c.isOrderedByIdentity(use) || hasOtherHeader) {
 				break
 			}
 			if err := c.addTemplate(op, use); err != nil {
@@ -165,8 +166,7 @@ func (c *Coalescer) findLowestEntity() (lowestIndex int) {
 	lowest := &c.entities[0]
 	for index := 1; index < len(c.entities); index++ {
 		other := &c.entities[index]
-		if other.high < lowest.high || other.high == lowest.high && (other.low < lowest.low ||
-			other.low == lowest.low && len(other.id) > maxPrefixedIDSize && bytes.Compare(other.id, lowest.id) < 0) {
+		if other.high < lowest.high || other.high == lowest.high && other.winsTie(lowest) {
 			lowestIndex, lowest = index, other
 		}
 	}
@@ -190,7 +190,8 @@ func (c *Coalescer) advanceSource(index int) (isSameEntity bool, err error) {
 }
 
 func canExtend(op *operation.Op) bool {
-	return op.Lifecycle == operation.LifecycleNone && op.WindowMillis == 0 && !op.IsDuplicate && len(op.Changes) < maxCombinedChanges
+	isUnordered := op.Lifecycle == operation.LifecycleNone && op.WindowMillis == 0
+	return isUnordered && !op.IsDuplicate && len(op.Changes) < maxCombinedChanges
 }
 
 func (c *Coalescer) decodeTemplate(body []byte) error {
@@ -235,10 +236,20 @@ func (c *Coalescer) addTemplate(op *operation.Op, use *templateUse) error {
 // tryAddIncrement adds amount to an increment of field among changes, unless the sum could overflow.
 func tryAddIncrement(changes []operation.Change, field schema.FieldID, amount int64) bool {
 	for index := range min(len(changes), maxSearchedChanges) {
-		if sum := &changes[index]; sum.Kind == operation.KindIncrement && sum.Field == field && !isLargeAmount(sum.Integer) && !isLargeAmount(amount) {
+		sum := &changes[index]
+		isSameCounter := sum.Kind == operation.KindIncrement && sum.Field == field
+		if isSameCounter && !isLargeAmount(sum.Integer) && !isLargeAmount(amount) {
 			sum.Integer += amount
 			return true
 		}
 	}
 	return false
+}
+
+// winsTie reports whether the key of e precedes that of other, which has the same high.
+func (e *entitySource) winsTie(other *entitySource) bool {
+	if e.low != other.low {
+		return e.low < other.low
+	}
+	return len(e.id) > maxPrefixedIDSize && bytes.Compare(e.id, other.id) < 0
 }

@@ -166,7 +166,8 @@ func (a *Admission) isSaturated() bool { return a.remainingSaturatedTicks > 0 }
 
 // admitScatter refuses the read, or counts it as scattered, once it is known to need most shards from the nodes.
 func (g *Gather) admitScatter() {
-	if g.IsRelayed || g.isListsOnly || g.isTierDue || g.isScatterDecided {
+	makesNoScatter := g.IsRelayed || g.isListsOnly
+	if makesNoScatter || g.isTierDue || g.isScatterDecided {
 		return
 	}
 	g.isScatterDecided = true

@@ -164,7 +164,8 @@ func (g *Gather) countMaxNodeHits() []int {
 // selectDroppedShards returns the shards to give up at the deadline. Those are the unproven ones, but the viewer's
 // shard goes last, because the hits of all others depend on its lists.
 func (g *Gather) selectDroppedShards() shard.Set {
-	if g.Caps == nil || !g.HasViewer || g.isViewerMissing || !g.unproven.Contains(g.ViewerShard) {
+	lacksViewer := !g.HasViewer || g.isViewerMissing
+	if g.Caps == nil || lacksViewer || !g.unproven.Contains(g.ViewerShard) {
 		return g.unproven
 	}
 	for index := range g.attempts {

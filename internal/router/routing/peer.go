@@ -165,10 +165,12 @@ func (p *Peer) needsLaneProbe(now time.Time) bool {
 
 func (p *Peer) getProbeInterval(peerCount int, slowdown time.Duration, now time.Time) time.Duration {
 	isOverdue := p.unansweredCount > 0 && now.Sub(p.firstUnanswered) > p.region.roundTrip+stallTime
-	switch spacedInterval := time.Duration(peerCount) * probeSpacing; {
+	spacedInterval := time.Duration(peerCount) * probeSpacing
+	needsSamples := !p.region.isHome && len(p.region.samples) < roundTripSamples/2
+	switch {
 	case p.needsLaneProbe(now) || (p.newestDelay > 2*minSilence && p.unansweredCount == 0):
 		return 0
-	case p.isUnreachable || isOverdue || (!p.region.isHome && len(p.region.samples) < roundTripSamples/2):
+	case p.isUnreachable || isOverdue || needsSamples:
 		return urgentProbeInterval
 	case !p.isFullyCurrent:
 		return homeProbeInterval

@@ -23,7 +23,8 @@ func (t *Tracker) chooseRelays(shardMap *shardmap.Map) (relays []*Peer) {
 	for _, region := range t.regions {
 		var candidates []shardmap.NodeID
 		for _, node := range shardMap.Nodes {
-			if !region.isHome && node.Region == region.name && node.HasRole(shardmap.RoleRouter) && !node.IsDead && !node.IsDraining {
+			isActiveRouter := node.HasRole(shardmap.RoleRouter) && !node.IsDead && !node.IsDraining
+			if !region.isHome && node.Region == region.name && isActiveRouter {
 				candidates = append(candidates, node.ID)
 			}
 		}
@@ -44,7 +45,9 @@ func (t *Tracker) chooseRelays(shardMap *shardmap.Map) (relays []*Peer) {
 // relayLookup redirects an unsent lookup in another region to a relay there, if a second round trip may be needed and would not fit.
 func (s *scheduler) relayLookup(call *Call) {
 	timeLeft := s.Start.Add(s.Timeout).Sub(s.now)
-	if call.RoundTrip == 0 || call.RoundTrip*7/2 < timeLeft || s.mayBeProven() || s.hasUsedRelay || s.tracker.relayCount == maxRelaysPerTick || s.tracker.policy.NoHedging {
+	isNear := call.RoundTrip == 0 || call.RoundTrip*7/2 < timeLeft
+	isForbidden := s.hasUsedRelay || s.tracker.relayCount == maxRelaysPerTick || s.tracker.policy.NoHedging
+	if isNear || s.mayBeProven() || isForbidden {
 		return
 	}
 	relay := s.findRelay(call.Peer.region)

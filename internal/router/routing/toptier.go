@@ -182,7 +182,8 @@ func (t *Tracker) SelectTierSources(previous []TierSource, now time.Time) (sourc
 		bestRank := 0
 		for _, peer := range replicas {
 			rank := peer.rankAsTierSource(shard.ID(id), peer == followed[id], now)
-			if rank > bestRank || (rank > 0 && rank == bestRank && peer.region.roundTrip < best.region.roundTrip) {
+			winsTie := rank > 0 && rank == bestRank && peer.region.roundTrip < best.region.roundTrip
+			if rank > bestRank || winsTie {
 				best, bestRank = peer, rank
 			}
 		}
@@ -205,7 +206,9 @@ func (p *Peer) rankAsTierSource(id shard.ID, isFollowed bool, now time.Time) (ra
 	if p.isUnreachable || !p.serving.Contains(id) {
 		return 0
 	}
-	for _, isPreferred := range [...]bool{true, p.current.Contains(id) || now.Before(p.mergingUntil), p.region.isHome && (isFollowed || p.serving == p.assigned || p.breaker.getState(now) == BreakerClosed), isFollowed} {
+	isCurrent := p.current.Contains(id) || now.Before(p.mergingUntil)
+	isStable := func() bool { return isFollowed || p.serving == p.assigned || p.breaker.getState(now) == BreakerClosed }
+	for _, isPreferred := range [...]bool{true, isCurrent, p.region.isHome && isStable(), isFollowed} {
 		rank *= 2
 		if isPreferred {
 			rank++

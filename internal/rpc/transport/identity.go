@@ -47,7 +47,8 @@ func (i Identity) encode() []byte {
 // HasDivergedFrom reports whether i has no cluster id although its metadata is as new as that of other, which has one.
 // Within a cluster, every version without the id precedes every version with it.
 func (i Identity) HasDivergedFrom(other Identity) bool {
-	return i.ClusterID == "" && other.ClusterID != "" && other.StateVersion > 0 && i.StateVersion >= other.StateVersion
+	lacksID := i.ClusterID == "" && other.ClusterID != ""
+	return lacksID && other.StateVersion > 0 && i.StateVersion >= other.StateVersion
 }
 
 // checkAdoption returns an error unless the node without a cluster id may adopt that of holder.

@@ -82,7 +82,8 @@ func (n *Node) resolveIdentity() error {
 	if err != nil && !isListed {
 		return fmt.Errorf("node %q is not in %s, so its own settings must describe it: %w", given.ID, n.topologyFile, err)
 	}
-	if err == nil && isListed && (n.Self.Region != listed.Region || !slices.Equal(n.Self.Roles, listed.Roles)) {
+	isComparable := err == nil && isListed
+	if isComparable && (n.Self.Region != listed.Region || !slices.Equal(n.Self.Roles, listed.Roles)) {
 		return fmt.Errorf("the settings describe the node as %+v, but %s has %+v; its region and roles cannot change", n.Self, n.topologyFile, listed)
 	}
 	return err

@@ -53,10 +53,11 @@ func (p *parkedWrites) parkRequest(state *parkingState, task *eventloop.Task, ma
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	isBusy := func() bool { return len(p.queue) > 0 || p.countWaiting() >= maxWaitingWrites }
 	switch {
 	case *state == stateReleased:
 		*state = stateNotParked
-	case *state == stateNotParked && (len(p.queue) > 0 || p.countWaiting() >= maxWaitingWrites) && mayPark():
+	case *state == stateNotParked && isBusy() && mayPark():
 		*state = stateParked
 		p.queue = append(p.queue, parkedWrite{state, task})
 		if len(p.queue) == 1 {

@@ -43,13 +43,14 @@ func (s *Server) checkRetentionClock(name string, definition api.Schema) *api.Er
 
 // checkRetentionChange takes a nil current for a new collection.
 func checkRetentionChange(current *schema.Collection, next *api.Retention, clock hlc.Reading) *api.Error {
+	raisesMaxAge := func() bool { return current != nil && current.IsMaxAgeRaised(next) }
 	switch {
 	case next == nil:
 	case clock.Level != hlc.LevelConfirmed:
 		return api.Errorf(api.CodeNotReady, "a schema with retention needs the cluster's time, but the clocks of most storage machines have not agreed within %v yet", hlc.MaxSkew)
 	case clock.Jump < 0 && current != nil && !current.HasRetention(next):
 		return api.Errorf(api.CodeNotReady, "the cluster's clocks have jumped back by %v; retention can change once they return, or within an hour", -clock.Jump.Round(time.Second))
-	case clock.Jump > 0 && current != nil && current.IsMaxAgeRaised(next) && next.MinCutoff.IsZero():
+	case clock.Jump > 0 && raisesMaxAge() && next.MinCutoff.IsZero():
 		// The cutoff before the jump would revive entities if the jump was a correction, and the one after it would discard some if it was a fault.
 		cutoff := time.UnixMicro(current.Retention.ComputeCutoff(clock.Time)).UTC()
 		return api.Errorf(api.CodeNotReady, `the cluster's clocks have jumped ahead by %v; to raise max_age, correct them or, if they are right, add "min_cutoff": %q to retention`,

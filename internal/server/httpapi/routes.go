@@ -97,7 +97,8 @@ func (r *route) matchPath(path []byte) (variables [2]string, isMatch bool) {
 
 // allowsMethod accepts HEAD for GET, and OPTIONS for a health check, which is what HAProxy sends by default.
 func (r *route) allowsMethod(ctx *fasthttp.RequestCtx) bool {
-	return r.method == string(ctx.Method()) || r.method == http.MethodGet && (ctx.IsHead() || ctx.IsOptions() && r.permission == security.PermissionNone)
+	isServedByGet := func() bool { return ctx.IsHead() || ctx.IsOptions() && r.permission == security.PermissionNone }
+	return r.method == string(ctx.Method()) || r.method == http.MethodGet && isServedByGet()
 }
 
 func (s *Server) dispatchRequest(ctx *fasthttp.RequestCtx) *api.Error {

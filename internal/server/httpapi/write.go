@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -123,7 +124,7 @@ func describeFailedOps(result routing.WriteResult, opCount int) api.WriteRespons
 		code = api.CodeOutcomeUnknown
 	} else if permanentCount == opCount { // Nothing was applied, so the batch is simply invalid.
 		code = first.Code
-	} else if first.Code == api.CodeMemoryFull || first.Code == api.CodeDiskFull || first.Code == api.CodeResendRequired || first.Code == api.CodeOpIDEarly {
+	} else if slices.Contains(specificRefusals, first.Code) {
 		code = first.Code
 	}
 	response.Error = api.Errorf(code, "of %d ops, %d were refused and %d have an unknown outcome; the first is ops[%d], with %s",
@@ -133,3 +134,6 @@ func describeFailedOps(result routing.WriteResult, opCount int) api.WriteRespons
 	}
 	return response
 }
+
+// specificRefusals tell a client more about a refused batch than api.CodeReplicasUnavailable does.
+var specificRefusals = []api.Code{api.CodeMemoryFull, api.CodeDiskFull, api.CodeResendRequired, api.CodeOpIDEarly}

@@ -25,7 +25,8 @@ func parseCoreShare(text string) (CoreShare, error) {
 	cores, nodes, _ := strings.Cut(text, "/")
 	coreCount, coreError := strconv.Atoi(cores)
 	nodeCount, nodeError := strconv.Atoi(nodes)
-	if coreError != nil || nodeError != nil || min(coreCount, nodeCount) < 1 || max(coreCount, nodeCount) > maxShareCount {
+	isOutOfRange := min(coreCount, nodeCount) < 1 || max(coreCount, nodeCount) > maxShareCount
+	if coreError != nil || nodeError != nil || isOutOfRange {
 		return CoreShare{}, fmt.Errorf("%s is %q; expected CORES/NODES, such as 16/2, with both from 1 to %d", CoreShareVariable, text, maxShareCount)
 	}
 	return CoreShare{coreCount, nodeCount}, nil

@@ -105,7 +105,8 @@ func isRetryable(err error) bool {
 	_, isNodeError := errors.AsType[nodeError](err)
 	code := client.GetCode(err)
 	// A node that is still loading its data has not registered its endpoints.
-	return isNodeError && (code == "" || code == api.CodeNotFound || code.IsRetryable())
+	isTransient := code == "" || code == api.CodeNotFound || code.IsRetryable()
+	return isNodeError && isTransient
 }
 
 type storageNode struct {

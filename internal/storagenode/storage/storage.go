@@ -129,7 +129,8 @@ func (s *Storage) Read(plan *replication.ReadPlan) ([]replication.Run, error) {
 		if collectedSize > 0 {
 			scannedSize += len(record)
 		}
-		return decodeErr == nil && !plan.IsComplete() && collectedSize < limit && scannedSize < scanFactor*limit
+		isWithinLimits := collectedSize < limit && scannedSize < scanFactor*limit
+		return decodeErr == nil && !plan.IsComplete() && isWithinLimits
 	})
 	return plan.TakeCollected(), errors.Join(err, decodeErr)
 }

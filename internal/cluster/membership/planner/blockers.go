@@ -45,7 +45,8 @@ func listRequiredNodes(layout *shardmap.Map, replicas shardmap.Replicas, id shar
 		_, isOwnPair := pair.FindPartner(id)
 		for index, member := range pair {
 			partner := pair[1-index].Node
-			if (isOwnPair || needsProof) && !observation.isSynchronized(member.Node, partner) && !layout.IsLostInPair(member.Node, partner) {
+			needsSynchronization := isOwnPair || needsProof
+			if needsSynchronization && !observation.isSynchronized(member.Node, partner) && !layout.IsLostInPair(member.Node, partner) {
 				required = append(required, member.Node)
 			}
 		}

@@ -23,12 +23,14 @@ func addVoters(next *shardmap.Map, observation Observation) bool {
 	grown, counts := slices.Clone(voters), countByRegion(voters)
 	for _, node := range next.Nodes {
 		count := counts[node.Region]
-		if count > 0 && count*len(counts) < minVoterCount && observation.isLive(node.ID) && canJoinVoters(node, grown) {
+		needsVoter := count > 0 && count*len(counts) < minVoterCount
+		if needsVoter && observation.isLive(node.ID) && canJoinVoters(node, grown) {
 			grown = append(grown, node)
 			counts[node.Region]++
 		}
 	}
-	if len(grown) == len(voters) || len(grown) < 3 || findIndispensableRegion(voters) == "" && findIndispensableRegion(grown) != "" {
+	becomesFragile := func() bool { return findIndispensableRegion(voters) == "" && findIndispensableRegion(grown) != "" }
+	if len(grown) == len(voters) || len(grown) < 3 || becomesFragile() {
 		return false
 	}
 	for _, node := range grown[len(voters):] {

@@ -167,7 +167,9 @@ func (g *Generator) drawOp() *operation.Op {
 func conflictsWithOp(change operation.Change, op *operation.Op) bool {
 	isElement := change.Kind == operation.KindAdd || change.Kind == operation.KindRemove
 	for _, other := range op.Changes {
-		if other.Field == change.Field && (isElement && string(other.Bytes) == string(change.Bytes) || !isElement && other.Kind == change.Kind) {
+		isSameElement := isElement && string(other.Bytes) == string(change.Bytes)
+		isSameKind := !isElement && other.Kind == change.Kind
+		if other.Field == change.Field && (isSameElement || isSameKind) {
 			return true
 		}
 		// The model executes a copy whole, so an op sets at most one counter.

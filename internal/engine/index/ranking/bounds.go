@@ -70,7 +70,8 @@ func (r *Ranking) computeMaxSum(bound float64, row *entity.Row) float64 {
 func (r *Ranking) exchangeSumLimit(output *Segment, slot entity.Slot, limit sumLimit, isRaise bool) bool {
 	current := r.loadPlacement(slot)
 	next := newPlacement(current.sequence(), limit)
-	return current.sequence().Generation() <= output.Generation && next != current && r.isHigherSumLimit(limit, current.sumLimit()) == isRaise &&
+	isChange := current.sequence().Generation() <= output.Generation && next != current
+	return isChange && r.isHigherSumLimit(limit, current.sumLimit()) == isRaise &&
 		atomic.CompareAndSwapUint64(r.placements.Word(slot), uint64(current), uint64(next))
 }
 

@@ -71,7 +71,9 @@ func (r *Ranking) flushIfDue(isForced bool) {
 	deferredLimit := r.group.divideLimit(min(maxDeferredMemtables, r.group.maxSegmentWeight/(2*memtableCapacity)))
 	isDue := isForced || r.countSealedEquivalents() >= max(r.burstLength, min(unsearchedCount/2, deferredLimit))
 	memtables, isBehind := r.sealed, r.flushCount >= maxBackgroundFlushes
-	if !isDue || len(memtables) == 0 || (isBehind && len(memtables) < r.group.divideLimit(maxSealedMemtables)) || r.isClosed.Load() {
+	awaitsMoreMemtables := func() bool { return isBehind && len(memtables) < r.group.divideLimit(maxSealedMemtables) }
+	hasNoWork := !isDue || len(memtables) == 0
+	if hasNoWork || awaitsMoreMemtables() || r.isClosed.Load() {
 		r.mutex.Unlock()
 		return
 	}

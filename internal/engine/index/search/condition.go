@@ -30,7 +30,9 @@ func (s *searcher) resolveCondition(planned *query.Condition, boost float64) con
 }
 
 func (c *condition) matchesNothing() bool {
-	return (c.operator == query.OperatorIn && c.keys.Len() == 0) || (c.operator == query.OperatorRange && c.minimum > c.maximum)
+	hasNoKey := c.operator == query.OperatorIn && c.keys.Len() == 0
+	hasEmptyRange := c.operator == query.OperatorRange && c.minimum > c.maximum
+	return hasNoKey || hasEmptyRange
 }
 
 // prepareFilters reports whether every filter can match.

@@ -50,7 +50,8 @@ func (e *thresholdEstimate) findThreshold(count int) float64 {
 }
 
 func (s *searcher) shouldEstimateThreshold() bool {
-	return s.head != nil && !s.plan.Caps.IsSet() && s.plan.PageAfter == nil && s.top.limit >= minEstimatedLimit
+	isPlainFirstPage := !s.plan.Caps.IsSet() && s.plan.PageAfter == nil
+	return s.head != nil && isPlainFirstPage && s.top.limit >= minEstimatedLimit
 }
 
 // hasHeadTask reports whether the next task scans a run of the head.

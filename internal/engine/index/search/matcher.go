@@ -48,7 +48,8 @@ func (s *searcher) prepareMatcher() {
 	m.catchAllMask, m.weightedSources = 0, weightedSources{hasWeights: s.plan.HasWeightedSource()}
 	for position, index := range slices.Backward(m.Order) {
 		source := &s.plan.Sources[index]
-		if (!s.needsAllSources() && math.IsInf(m.BySource[index], -1)) ||
+		isUnneeded := !s.needsAllSources() && math.IsInf(m.BySource[index], -1)
+		if isUnneeded ||
 			(source.Operator == query.OperatorIn && len(s.scope.ResolveKeys(&source.Condition)) == 0) {
 			continue
 		}

@@ -148,7 +148,8 @@ func (s *searcher) skipMoreTerms(skipsEarlierSources bool) {
 	terms := s.top.appendFullValueTerms(s.skipper.spareTerms[:0], s.queue[0].bound)
 	valueCount := len(terms)
 	isInHead := slices.ContainsFunc(s.queue, func(queued queuedTask) bool { return s.tasks[queued.index].plan == nil })
-	if skipsEarlierSources && (len(terms) > 0 || s.head == nil || s.hasLeftHead) { // The head proposes no entity of another group.
+	isOutsideHead := s.head == nil || s.hasLeftHead
+	if skipsEarlierSources && (len(terms) > 0 || isOutsideHead) { // The head proposes no entity of another group.
 		terms = s.appendEarlierSourceTerms(terms)
 	}
 	s.skipper.spareTerms = terms

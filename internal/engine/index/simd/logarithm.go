@@ -26,7 +26,9 @@ func checkVectorLog2() bool {
 // ReplaceWithLog2 replaces each of values, which are finite and at least 1, with exactly its math.Log2.
 // It is fastest if values has capacity for 3 more, which it overwrites.
 func ReplaceWithLog2(values []float64) {
-	if count := (len(values) + logarithmsPerVector - 1) &^ (logarithmsPerVector - 1); hasAVX2 && hasExactLog2 && 0 < count && count <= cap(values) {
+	count := (len(values) + logarithmsPerVector - 1) &^ (logarithmsPerVector - 1)
+	isSupported := hasAVX2 && hasExactLog2
+	if isSupported && 0 < count && count <= cap(values) {
 		log2AVX2(&values[0], count)
 		return
 	}

@@ -87,7 +87,8 @@ func (a *arena) reserveBlock(sizeBytes int) (offset int) {
 			a.gapStart, a.gapEnd, a.end = 0, 0, a.gapStart
 		default:
 			next := a.getEntry(a.gapEnd)
-			if next.isLive && !canGrow && (movableBytes <= 0 || !next.isUsed && !a.hasCapacity(sizeBytes)) {
+			mustEvict := func() bool { return movableBytes <= 0 || !next.isUsed && !a.hasCapacity(sizeBytes) }
+			if next.isLive && !canGrow && mustEvict() {
 				a.freeEntry(next)
 			}
 			movableBytes -= a.advanceGap(next)

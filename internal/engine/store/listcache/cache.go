@@ -252,7 +252,8 @@ func (s *stripe) mergeChanges(target *entry, changes []change) *entry {
 // entry, or nil if the content is empty or too large.
 func (s *stripe) storeEntry(id shard.ID, entity crdt.SeededHash, target *entry) *entry {
 	sizeBytes, isEmpty := s.builder.computeSize(), len(s.builder.lists) == 0
-	if target != nil && (isEmpty || sizeBytes > target.sizeBytes || sizeBytes < target.sizeBytes/2) {
+	needsOtherSize := func() bool { return sizeBytes > target.sizeBytes || sizeBytes < target.sizeBytes/2 }
+	if target != nil && (isEmpty || needsOtherSize()) {
 		s.freeEntry(target)
 		target = nil
 	}

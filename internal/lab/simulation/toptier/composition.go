@@ -50,7 +50,8 @@ func (r *request) findSource(state entityState) (source query.Source, boost floa
 	}
 	var matched []query.Source
 	for _, source := range r.plan.Sources {
-		if source.Operator == query.OperatorText && (entityState{state.getValue(r.fields, source.Field)}).containsText(source.Text) ||
+		matchesText := source.Operator == query.OperatorText && (entityState{state.getValue(r.fields, source.Field)}).containsText(source.Text)
+		if matchesText ||
 			source.Operator != query.OperatorText && r.matchesCondition(source.Condition, state) {
 			matched = append(matched, source)
 		}

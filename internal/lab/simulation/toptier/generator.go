@@ -216,7 +216,8 @@ func (g *generator) drawRequest(collection *schema.Collection) request {
 	}
 	r.plan.Text = []byte(strings.Join(g.drawWords(pickOne(g, 0, 0, 0, 0, 1, 1, 2), 4), " "))
 	for id, field := range r.fields {
-		if field.Type == schema.TypeCounter || (field.Type != schema.TypeSet && field.Type != schema.TypeJSON && g.drawOneIn(2)) {
+		isScalar := field.Type != schema.TypeSet && field.Type != schema.TypeJSON
+		if field.Type == schema.TypeCounter || (isScalar && g.drawOneIn(2)) {
 			r.plan.Fields = append(r.plan.Fields, schema.FieldID(id))
 		}
 	}

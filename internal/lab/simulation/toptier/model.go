@@ -106,8 +106,9 @@ func (r *request) matchesCondition(condition query.Condition, state entityState)
 
 func (r *request) isExcluded(id string, state entityState) bool {
 	idKey := hasher.ComputeKey([]byte(id))
-	return r.plan.ExcludedIDs.Contains(idKey) ||
-		slices.ContainsFunc(r.plan.ExcludedLists, func(index int) bool { return r.getList(index).Contains(idKey) }) ||
+	isListed := r.plan.ExcludedIDs.Contains(idKey) ||
+		slices.ContainsFunc(r.plan.ExcludedLists, func(index int) bool { return r.getList(index).Contains(idKey) })
+	return isListed ||
 		slices.ContainsFunc(r.plan.Filters, func(filter query.Condition) bool { return !r.matchesCondition(filter, state) }) ||
 		!state.containsText(r.plan.Text)
 }
@@ -138,8 +139,11 @@ func (p *page) renderExpected(key entityKey, state entityState) string {
 	}
 	source, boost := p.findSource(state)
 	hit, after := query.Hit{ID: []byte(key.id), Score: p.computeBaseScore(state) + boost}, p.plan.PageAfter
-	if math.IsInf(boost, -1) || (len(p.hits) >= p.limit && p.hits[p.limit-1].Compare(&hit) < 0) ||
-		(after != nil && hit.Compare(&query.Hit{Score: after.Score, ID: after.ID}) <= 0) || p.isExcluded(key.id, state) || p.exceedsCap(&hit, source.Group, state) {
+	followsPage := len(p.hits) >= p.limit && p.hits[p.limit-1].Compare(&hit) < 0
+	precedesPage := after != nil && hit.Compare(&query.Hit{Score: after.Score, ID: after.ID}) <= 0
+	isOutsidePage := math.IsInf(boost, -1) || followsPage ||
+		precedesPage
+	if isOutsidePage || p.isExcluded(key.id, state) || p.exceedsCap(&hit, source.Group, state) {
 		return ""
 	}
 	var members [][]byte

@@ -42,8 +42,11 @@ func (a *auditor) isBeyondPage(r *read, target *entity) bool {
 			groupCount++
 		}
 	}
-	return (hitCount > 0 && hitCount >= r.request.Limit) || (source.MaxHits != nil && sourceCount >= *source.MaxHits) ||
-		(r.request.Diversity != nil && groupCount >= r.request.Diversity.MaxHits)
+	isPageFull := hitCount > 0 && hitCount >= r.request.Limit
+	isSourceFull := source.MaxHits != nil && sourceCount >= *source.MaxHits
+	isGroupFull := r.request.Diversity != nil && groupCount >= r.request.Diversity.MaxHits
+	return isPageFull || isSourceFull ||
+		isGroupFull
 }
 
 // followCursor returns the ids of the earlier pages of a scroll, and records those that the answer's cursor stands for.

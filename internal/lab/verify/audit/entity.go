@@ -70,7 +70,8 @@ func (a *auditor) checkEntity(r *read, target *entity) {
 		if len(required) == 0 {
 			continue
 		}
-		if hitIndex >= 0 && !a.checkPresence(r, target, promise, possible, required, fields.Int64(history.FieldTotal)) ||
+		isWronglyPresent := hitIndex >= 0 && !a.checkPresence(r, target, promise, possible, required, fields.Int64(history.FieldTotal))
+		if isWronglyPresent ||
 			hitIndex < 0 && !a.checkAbsence(r, target, promise, possible, required) {
 			break // The stronger promises would report the same defect.
 		}
@@ -159,7 +160,8 @@ func (a *auditor) checkAbsence(r *read, target *entity, promise requirement, pos
 		return true
 	}
 	hitCount := len(r.Hits)
-	mayRankLower := !r.isRankedBySerial() && hitCount > 0 && hitCount == r.request.Limit &&
+	isPageFull := hitCount > 0 && hitCount == r.request.Limit
+	mayRankLower := !r.isRankedBySerial() && isPageFull &&
 		r.mayRankBelow(r.Hits[hitCount-1].Score, required, possible)
 	return a.assert(promise.check, mayRankLower || !slices.ContainsFunc(required, (*op).makesVisible), r.Event,
 		"shard %d with max_lag_ms %d is not listed as missing, yet %s is absent despite %d ops, the last being %v",

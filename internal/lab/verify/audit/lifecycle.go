@@ -57,7 +57,8 @@ func (a *auditor) checkLifecycle(exchanges map[history.Kind][]*history.Event) {
 	}
 	for _, event := range exchanges[history.KindDeleteGeneration] {
 		for _, known := range generations {
-			if event.Exchange.Status == http.StatusOK && known.deletion == nil && len(known.uploads) > 0 && known.uploads[0].End < event.Start {
+			wasUploadedBefore := len(known.uploads) > 0 && known.uploads[0].End < event.Start
+			if event.Exchange.Status == http.StatusOK && known.deletion == nil && wasUploadedBefore {
 				known.deletion = event
 			}
 		}
@@ -65,7 +66,8 @@ func (a *auditor) checkLifecycle(exchanges map[history.Kind][]*history.Event) {
 	for _, event := range exchanges[history.KindQueryGeneration] {
 		var request api.QueryRequest
 		var answer api.QueryResponse
-		if event.Exchange.Status == http.StatusOK && a.decodeBody(event, event.Exchange.Request, &request) && len(request.Fields) > 0 && a.decodeBody(event, event.Exchange.Response, &answer) {
+		isAnswered := event.Exchange.Status == http.StatusOK && a.decodeBody(event, event.Exchange.Request, &request)
+		if isAnswered && len(request.Fields) > 0 && a.decodeBody(event, event.Exchange.Response, &answer) {
 			a.checkGenerationHits(event, getGeneration(request.Fields[0]), &request, &answer)
 			a.checkGenerationUploads(event, getGeneration(request.Fields[0]), &request, &answer)
 		}

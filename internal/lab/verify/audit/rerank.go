@@ -136,7 +136,8 @@ func (a *auditor) checkExploredPositions(r *read) (isPoolExhausted bool) {
 			continue
 		}
 		isAfterLastRanked := !slices.ContainsFunc(r.Hits[index:], func(later api.Hit) bool { return !later.Explored })
-		if !a.assert(Ranking, len(open) > 0 && (index == open[0] || (index < open[0] && isAfterLastRanked)), r.Event, "hit %s is explored at position %d; expected one of %v", hit.ID, index, open) {
+		isAtOpenPosition := func() bool { return index == open[0] || (index < open[0] && isAfterLastRanked) }
+		if !a.assert(Ranking, len(open) > 0 && isAtOpenPosition(), r.Event, "hit %s is explored at position %d; expected one of %v", hit.ID, index, open) {
 			return false
 		}
 		open = open[1:]

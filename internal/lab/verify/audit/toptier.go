@@ -15,8 +15,10 @@ func (r *read) isRankedBySerial() bool { return r.request.RankProfile == history
 func (a *auditor) selectPageRange(r *read, candidates []*entity) []*entity {
 	shownIDs := a.followCursor(r)
 	return slices.DeleteFunc(slices.Clone(candidates), func(candidate *entity) bool {
-		return candidate.ops[0].attempts[0].Start > r.End || a.isBeyondPage(r, candidate) || slices.Contains(shownIDs, candidate.id) ||
-			(r.request.PageAfter != nil && computeScore(1, candidate.serial) > r.request.PageAfter.Score)
+		precedesPage := r.request.PageAfter != nil && computeScore(1, candidate.serial) > r.request.PageAfter.Score
+		isOutsidePage := func() bool { return a.isBeyondPage(r, candidate) || slices.Contains(shownIDs, candidate.id) }
+		return candidate.ops[0].attempts[0].Start > r.End || isOutsidePage() ||
+			precedesPage
 	})
 }
 

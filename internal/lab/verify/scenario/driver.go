@@ -75,7 +75,8 @@ func Run(ctx context.Context, options Options) error {
 	if len(names) == 0 {
 		names = ListNames()
 	}
-	for index := 0; d.err == nil && (d.Recorder.Now() < d.Duration || d.Duration == 0 && index < len(names)); index++ {
+	hasStep := func(index int) bool { return d.Recorder.Now() < d.Duration || d.Duration == 0 && index < len(names) }
+	for index := 0; d.err == nil && hasStep(index); index++ {
 		if index%len(names) == 0 {
 			d.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 		}

@@ -71,7 +71,9 @@ func (d *driver) shuffleRegions() (regions []string) {
 // listNodes returns the sorted ids of the members with the given region and role.
 func (d *driver) listNodes(region, role string) (ids []string) {
 	for _, member := range d.members.Nodes {
-		if member.State != api.NodeUnlisted && (region == anyRegion || member.Region == region) && (role == anyRole || slices.Contains(member.Roles, role)) {
+		isInRegion := region == anyRegion || member.Region == region
+		hasRole := role == anyRole || slices.Contains(member.Roles, role)
+		if member.State != api.NodeUnlisted && isInRegion && hasRole {
 			ids = append(ids, member.ID)
 		}
 	}

@@ -35,8 +35,10 @@ func (c *Clients) exerciseLifecycle(ctx context.Context, random *rand.Rand, targ
 		return
 	}
 	generation, createdAt := findGeneration(&current)
-	switch age := c.recorder.Now() - createdAt; {
-	case random.IntN(8) > 0 || age < raiseAfter || age < deleteAfter && current.Version > 1:
+	age := c.recorder.Now() - createdAt
+	isBetweenChanges := age < raiseAfter || age < deleteAfter && current.Version > 1
+	switch {
+	case random.IntN(8) > 0 || isBetweenChanges:
 		c.writeGeneration(ctx, random, target, collection, generation)
 		query := api.QueryRequest{Collection: collection, Limit: api.MaxLimit, DeadlineMS: 500, Fields: []string{generation, history.FieldPosted}, IncludeDeleted: random.IntN(3) == 0}
 		_ = c.call(ctx, target, history.Exchange{Kind: history.KindQueryGeneration, Method: http.MethodPost, Path: "/v1/query"}, query, &api.QueryResponse{})
