@@ -9,7 +9,7 @@ var (
 	NoDeduplicationInPacks = NewBug("no deduplication in packs", "replication/pack/coalescer.go",
 		"c.uses[number].distinctCount--", "")
 	OmitMissingShard = NewBug("omit a missing shard", "router/routing/merge.go",
-		"result.Missing = g.Shards.", "result.Missing = g.Shards.Subtract(shard.SetOf(0)).")
+		"= g.Shards.Subtract(g.merged), g.isApp", "= g.Shards.Subtract(shard.SetOf(0)).Subtract(g.merged), g.isApp")
 	NeverReportStale = NewBug("never report stale", "replication/freshness.go",
 		"coverage.MaxLag <= StaleAfter", "true")
 	BreakTiesByArrival = NewBug("break register ties by arrival", "engine/crdt/stamp.go",
