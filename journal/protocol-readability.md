@@ -49,4 +49,40 @@ With a seeded random source, one more message would shift every later delay and 
 `clusterTime`, `promise`, `replicaSet`, `sessionSet`, `writeQueue`, `pipelineSet` and `logExtent` now own their fields, and `Machine` has 34.
 They are in one package, so only a comment keeps other code from changing those fields. Apart from the checks, `Machine`'s methods fell only from 214 to 198, because most connect several of the types.
 
-Not split: the proofs, whose fields are in `replica` and `link`; departure, which appends to pipelines and reads the shard map; and the fields of `peer`.
+That left the proofs, departure and everything else on `Machine`.
+
+## Parts
+
+| | Before | After |
+|---|---|---|
+| Fields of `Machine` | 34 | None but its 19 parts, and `nodeState` with 14 fields that they share |
+| Methods that `Machine` declares | 219 | 31, of which 12 check invariants |
+| The largest part | | `writer`, with 25 methods |
+
+| Option | Result |
+|---|---|
+| A package for each part | Not built. Replicas, links and streams are one graph, and most of their fields would have to be exported |
+| Parts that get the `Machine` as an argument | Not built. Each could still reach everything |
+| Parts that embed `nodeState` and have a field for each part that they call | Chosen. The compiler limits what a part reaches, and the calls had no cycle once truncation and divergence were connected in their callers |
+
+`Machine` embeds the parts, so its exported methods needed no forwarding and no caller changed. A test resolves each assignment in the package, and fails if it is to another type's field.
+The per-replica state of proofs and departure has types of its own under that rule. The other fields of `replica`, `streamState` and `peer` are still assigned by several parts.
+
+The digests of all 1,258 seeds that the tests run were equal before and after. The split moved the text of 16 planted bugs, which `TestPlantedBugsApply` reported.
+
+## Admission
+
+A write's checks at its origin were in six files of two packages, and the simulation called only the search for duplicates. `storagenode/admission` is now a state machine that both drive.
+The simulation used to imitate a shortage by cutting a request short. It now refuses single ops through the real code, which two new planted bugs show: they are caught at seeds 6 and 14.
+A late write runs there in one script only, against a simpler model of the store's search for a newer write. The wait for a newer catalog stays in the driver.
+
+## One throttle
+
+Checkpoints, postponed compactions, digests and the merge each had their own code for working and then sleeping, and a router's queue had a fifth. All now set a `concurrency.Throttle`.
+Three details changed with that. Digests measure their slices in time instead of bytes, and so do postponed compactions. And only a merge with credit skips yields on a saturated node.
+The top tier's load pacer stays apart: it spaces messages by their round trips, on a simulated clock, and pauses no goroutine.
+
+## Long conditions
+
+Non-test code had 201 boolean expressions with four or more terms. A tool replaced runs of terms by a name after it had checked that each is a whole subexpression, and twelve were rewritten by hand.
+A term that needs the terms before it as a guard became a function, so that it is still evaluated late.

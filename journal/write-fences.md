@@ -39,8 +39,27 @@ Real processes on five cores, with 2 nodes a region and 1,000 queries/s, one run
 
 With a paused node the two classes had a p99 of 81 and 698 ms, and with a killed one 97 and 79 ms.
 
-**The scenario `slow-disk` now fails its gate `write_recovery`,** which allows 1 s. The node applies an entry only after its own commit, and that waits for the commit in progress.
-Turning stale after 0.9 s would pass it, and degrade the region's answers several times a second instead. Applying a remote entry before its commit would remove the wait, and was not tried.
+**The scenario `slow-disk` then failed its gate `write_recovery`,** which allows 1 s. The node applies an entry only after its own commit, and that waits for the commit in progress.
+Turning stale after 0.9 s would pass it, and degrade the region's answers several times a second instead.
+
+## Applying before the commit
+
+| Option | Verdict |
+|---|---|
+| Start no commit that nothing awaits | Not built. The fences themselves keep a commit in progress |
+| Overlap two fsyncs | Not built. It halves the wait only on a disk that is slow without being busy |
+| **Apply a copy of the fence's entries in the maintenance pipeline** | Kept. The store skips them when their commit has ended. No driver and no message changed |
+
+It is safe because another full replica has committed each such entry, and recovery already accepted a store that is ahead of its log.
+Counter sets are left out in both directions, as `earlyApplier` explains. A fence for a shard with a pending set therefore waits as before.
+
+`feeddb bench --scenario slow-disk --items 20000 --rate 300 --duration 10s --nodes-per-region 2 --routers-per-region 1`, alternately on two cores, with seeds 1 to 3:
+
+| | Slowest batch, ms | `write_recovery` | Single writes that the next feed lacked |
+|---|---|---|---|
+| Before | 964, 1,028, 1,044 | Failed twice | 0 of 214 |
+| After | 148, 114, 149 | Passed | 0 of 215 |
+
 
 ## The planted bug that survived
 
