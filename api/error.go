@@ -39,6 +39,7 @@ const (
 	CodeOverloaded              Code = "overloaded"
 	CodeInternal                Code = "internal"
 	CodeNotReady                Code = "not_ready"
+	CodeIndexNotReady           Code = "index_not_ready"
 	CodeShardMissing            Code = "shard_missing"
 	CodeSchemaLeaderUnreachable Code = "schema_leader_unreachable"
 	CodeReplicasUnavailable     Code = "replicas_unavailable"
@@ -80,6 +81,7 @@ var statusByCode = map[Code]int{
 	CodeOverloaded:              http.StatusTooManyRequests,
 	CodeInternal:                http.StatusInternalServerError,
 	CodeNotReady:                http.StatusServiceUnavailable,
+	CodeIndexNotReady:           http.StatusServiceUnavailable,
 	CodeShardMissing:            http.StatusServiceUnavailable,
 	CodeSchemaLeaderUnreachable: http.StatusServiceUnavailable,
 	CodeReplicasUnavailable:     http.StatusServiceUnavailable,

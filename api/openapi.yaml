@@ -386,7 +386,7 @@ components:
              op_id_expired, op_id_in_future, unauthorized, forbidden, not_found, collection_not_found,
              entity_not_found, method_not_allowed, schema_conflict, version_mismatch, membership_conflict,
              request_timeout, unsupported_encoding,
-             body_too_large, overloaded, internal, not_ready, shard_missing, schema_leader_unreachable,
+             body_too_large, overloaded, internal, not_ready, index_not_ready, shard_missing, schema_leader_unreachable,
              replicas_unavailable, memory_full, disk_full, resend_required, op_id_early, outcome_unknown, timeout]
 
     Error:
@@ -434,6 +434,7 @@ components:
       properties:
         type: {type: string, enum: [counter, set, weights, keyword, keywords, text, number, boolean, timestamp, json, vector]}
         dimensions: {type: integer, minimum: 1, maximum: 1024, description: A vector field requires it. It cannot change.}
+        fuzzy: {type: boolean, default: false, description: Lets the prefixes and typos of text_match match a text field. It can change at any time.}
         ttl: {type: string, example: 168h, description: The lifetime of a set's elements. It cannot change.}
         half_life: {type: string, example: 1h, description: Makes a counter decay. A weights field requires it. It cannot change.}
     RankProfile:
@@ -605,6 +606,7 @@ components:
         sources: {type: array, items: {$ref: "#/components/schemas/Source"}, description: A hit matches at least one. An empty list matches nothing.}
         filters: {type: array, items: {$ref: "#/components/schemas/Filter"}, description: A hit passes all.}
         text: {type: string, description: Every word occurs in a hit's text fields.}
+        text_match: {$ref: "#/components/schemas/TextMatch"}
         ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
         exclude: {$ref: "#/components/schemas/Exclude"}
         cursor: {type: string, description: "Empty for the first page of a scroll, then the next_cursor of the previous page."}
@@ -672,6 +674,15 @@ components:
       oneOf:
         - {type: array, minItems: 1, maxItems: 1024, items: {type: number, format: float}}
         - {type: string, format: byte}
+    TextMatch:
+      description: Changes how text matches, and can rank by how well it does. It has no effect while text is absent or blank.
+      type: object
+      additionalProperties: false
+      properties:
+        prefix: {type: boolean, default: false, description: "The last word, from 2 letters, also matches the words of fuzzy fields that start with it."}
+        typos: {type: boolean, default: false, description: "A word of 4 or more letters also matches those of fuzzy fields at one edit, and of 8 or more at two."}
+        min_words: {type: integer, minimum: 1, maximum: 4096, description: "The number of distinct words that must match, or all if there are fewer. The default is all."}
+        weight: {type: number, format: double, minimum: 0, maximum: 1.0e+15, default: 0, description: "Adds weight * quality to the score. The quality of a match is between 0 and 1."}
     Similarity:
       description: Adds weight * cosine to each score. Items without a vector in field never match. It has exactly one of to, to_viewer and to_id.
       type: object
@@ -755,7 +766,7 @@ components:
         deleted: {$ref: "#/components/schemas/Deleted"}
         id: {$ref: "#/components/schemas/ID"}
         shard: {type: integer}
-        score: {type: number, format: double, description: "The base score plus the boost that boost_mode selects and the weighted cosine of similarity, or the value of rerank's expression."}
+        score: {type: number, format: double, description: "The base score plus the boost that boost_mode selects, the weighted cosine of similarity and the weighted quality of text_match, or the value of rerank's expression."}
         explored: {type: boolean, description: Present and true for a random hit at one of the positions of explore.}
         source: {type: string, description: "The name of the source that the hit belongs to, if that has one."}
         fields: {$ref: "#/components/schemas/Fields"}

@@ -13,6 +13,7 @@ type QueryRequest struct {
 	Sources   []Source   `json:"sources,omitzero"`
 	Filters   []Filter   `json:"filters,omitzero"`
 	Text      string     `json:"text,omitzero"`
+	TextMatch *TextMatch `json:"text_match,omitzero"`
 	IDs       []string   `json:"ids,omitzero"`
 	Exclude   *Exclude   `json:"exclude,omitzero"`
 	PageAfter *PageAfter `json:"page_after,omitzero"`

@@ -44,6 +44,8 @@ type Field struct {
 	HalfLife string `json:"half_life,omitempty"`
 	// Dimensions, from 1 to MaxDimensions, is required for a vector. It cannot be changed later.
 	Dimensions int `json:"dimensions,omitzero"`
+	// Fuzzy lets the prefixes and typos of a TextMatch match a text field. It can be changed at any time.
+	Fuzzy bool `json:"fuzzy,omitzero"`
 }
 
 // RankProfile defines the base score

@@ -23,6 +23,7 @@ func init() { register(newQueryCommand) }
 type queryFlags struct {
 	pageFlags
 	similarity                                 similarityFlags
+	textMatch                                  textMatchFlags
 	file, viewer, cursor                       string
 	overrides                                  api.QueryRequest
 	deadline                                   time.Duration
@@ -36,6 +37,7 @@ func newQueryCommand() *cobra.Command {
 		Long: `Run a feed or search query. Flags override and extend the query in --file.
 A degraded answer is printed with its missing and stale shards, and the exit code is 3.`,
 		Example: `  feeddb query videos --text 'cat piano' --filter language=en,de --filter 'views>=1000'
+  feeddb query videos --text 'funy cat pia' --prefix --typos --text-weight 100
   feeddb query videos --viewer users/u7 --source 'topics=cats^2.5' --source 'creator@follows^4' --source '*^-8' --exclude hidden,seen
   feeddb query videos --source 'cats:topics=cats^2/14' --source 'explore:*^0/6' --diversity creator=2 --cursor ''
   feeddb query videos --rerank 'score + w * likes / (views + 100)' --parameter w=2 --min-gap creator=3 --explore 4,14 --explore-filter 'views<500'
@@ -61,6 +63,7 @@ A degraded answer is printed with its missing and stale shards, and the exit cod
 	flags.StringVar(&options.overrides.BoostMode, "boost-mode", "", "max or sum of the boosts of the matching sources (default max)")
 	options.addFlags(flags)
 	options.similarity.addFlags(flags)
+	options.textMatch.addFlags(flags)
 	flags.StringArrayVar(&options.filters, "filter", nil, "`condition`: FIELD=A,B, FIELD!=A,B, FIELD!@VIEWER_SET, FIELD? or FIELD!? for whether it has a value, or FIELD with >, >=, < or <= and a value")
 	flags.StringArrayVar(&options.anyFilters, "filter-any", nil, "`conditions` as for --filter, separated by ||, of which one must hold")
 	flags.StringSliceVar(&options.excludedSets, "exclude", nil, "the viewer's `sets` of ids to leave out")
@@ -127,7 +130,8 @@ func (f *queryFlags) buildQuery(command *cobra.Command, arguments []string) (que
 		query.Exclude = cmp.Or(query.Exclude, &api.Exclude{})
 		query.Exclude.ViewerFields = append(query.Exclude.ViewerFields, f.excludedSets...)
 	}
-	return query, nil
+	err = f.textMatch.applyFlags(&query)
+	return query, err
 }
 
 type schemaGetter func() (*api.Schema, error)

@@ -10,7 +10,7 @@ import (
 )
 
 // droppedValuePattern matches "POINTER VALUE" for the values that a router refuses, and that api.QueryRequest encodes as a default.
-var droppedValuePattern = regexp.MustCompile(`^/(?:(?:limit|deadline_ms|diversity(?:/\d+)?/max_hits) -?0|(?:rerank/parameters|explore/positions|similarity/to)/\S+ null|(?:rank_profile|boost_mode|stale) |(?:sources|filters|explore/filters)/\d+(?: null|/(?:field|in_viewer|not_in_viewer|weighted_by_viewer) ))$`)
+var droppedValuePattern = regexp.MustCompile(`^/(?:(?:limit|deadline_ms|text_match/min_words|diversity(?:/\d+)?/max_hits) -?0|(?:rerank/parameters|explore/positions|similarity/to)/\S+ null|(?:rank_profile|boost_mode|stale) |(?:sources|filters|explore/filters)/\d+(?: null|/(?:field|in_viewer|not_in_viewer|weighted_by_viewer) ))$`)
 
 // decodeQuery refuses a value that would be sent as another query.
 func decodeQuery(value jsontext.Value, query *api.QueryRequest) error {

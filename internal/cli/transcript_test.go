@@ -34,6 +34,7 @@ func TestTranscripts(t *testing.T) {
 		"../../docs/tutorial.md": {},
 		"../../docs/recipes.md":  {NodesPerRegion: 1, RoutersPerRegion: 1, ShardCount: 8, Network: "none"},
 		"../../docs/for-you.md":  {NodesPerRegion: 1, RoutersPerRegion: 1, ShardCount: 8, Network: "none"},
+		"../../docs/search.md":   {NodesPerRegion: 1, RoutersPerRegion: 1, ShardCount: 8, Network: "none"},
 		"testdata/commands.md":   {NodesPerRegion: 1, RoutersPerRegion: 1, ShardCount: 8, Network: "none"},
 	} {
 		t.Run(filepath.Base(path), func(t *testing.T) {

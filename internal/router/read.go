@@ -69,6 +69,7 @@ type Answer struct {
 
 	// The ChangedAt of the retention that gave the read's cutoff, and the highest in any reply.
 	retentionChangedAt, newestRetentionChange int64
+	hasMetIndexingNode                        bool // See refuseIfIndexing.
 }
 
 var answers = sync.Pool{New: func() any { return new(Answer) }}
@@ -245,6 +246,7 @@ func (a *Answer) receiveOutcomes(hasAlternative bool) (state gatherState, hasLar
 			return gatherLacksProfile, hasLargeReply
 		default:
 			a.checkRetention(call)
+			a.recordIndexing(&call.reply)
 			a.gather.HandleReply(call.Index, &call.reply, call.finishedAt)
 		}
 	}
@@ -254,6 +256,7 @@ func (a *Answer) receiveOutcomes(hasAlternative bool) (state gatherState, hasLar
 func (a *Answer) finish(arrival time.Time) (took time.Duration) {
 	now := time.Now()
 	a.Result = a.gather.Finish(now)
+	a.refuseIfIndexing()
 	if a.query != nil && len(a.query.TargetID) > 0 {
 		a.addTargetCoverage()
 	}

@@ -73,17 +73,23 @@ func (r *Router) collectSchemaChecks(collection *schema.Collection) (replies []s
 }
 
 // WaitForAddedProfiles returns once the reachable storage nodes have indexed the profiles of
-// listAddedProfiles, or after maxIndexWait. replaced is nil for a new collection.
+// listAddedProfiles and any new fuzzy field, or after maxIndexWait. replaced is nil for a new collection.
 func (r *Router) WaitForAddedProfiles(replaced, collection *schema.Collection) {
 	if replaced == nil {
 		return
 	}
-	added := r.replacedDefaults.listAddedProfiles(replaced, collection, time.Now())
+	var added []schema.DefinitionID
+	for _, profile := range r.replacedDefaults.listAddedProfiles(replaced, collection, time.Now()) {
+		added = append(added, profile.ID())
+	}
+	if !replaced.FuzzyFields.ContainsAll(collection.FuzzyFields) {
+		added = append(added, schema.NewFuzzyDefinitionID(collection.FuzzyFields))
+	}
 	if len(added) == 0 {
 		return
 	}
 	isIndexing := func(reply storageapi.CheckSchemaReply) bool {
-		return slices.ContainsFunc(added, func(profile schema.RankProfile) bool { return !slices.Contains(reply.Indexed, profile.ID()) })
+		return slices.ContainsFunc(added, func(id schema.DefinitionID) bool { return !slices.Contains(reply.Indexed, id) })
 	}
 	for start := time.Now(); time.Since(start) < maxIndexWait; time.Sleep(indexPollInterval) {
 		if replies, silentNodeCount := r.collectSchemaChecks(collection); silentNodeCount == 0 && !slices.ContainsFunc(replies, isIndexing) {

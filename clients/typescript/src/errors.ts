@@ -7,7 +7,7 @@ export type ErrorCode =
   | "unknown_rank_profile" | "invalid_schema" | "invalid_token" | "op_id_required" | "op_id_invalid" | "op_id_expired" | "op_id_in_future"
   | "unauthorized" | "forbidden" | "not_found" | "collection_not_found" | "entity_not_found" | "method_not_allowed" | "request_timeout"
   | "schema_conflict" | "version_mismatch" | "membership_conflict" | "body_too_large" | "unsupported_encoding" | "overloaded" | "internal"
-  | "not_ready" | "shard_missing" | "schema_leader_unreachable" | "replicas_unavailable" | "memory_full" | "disk_full" | "op_id_early"
+  | "not_ready" | "index_not_ready" | "shard_missing" | "schema_leader_unreachable" | "replicas_unavailable" | "memory_full" | "disk_full" | "op_id_early"
   | "resend_required" | "outcome_unknown" | "timeout" | "visibility_unsupported";
 
 /** The base class of the client's errors. An invalid argument throws a TypeError or RangeError instead. */

@@ -103,6 +103,7 @@ func newUnranked(collection *schema.Collection, options Options, fieldCounts []i
 	index := &Index{store: entity.NewStore(collection.Fields, shard.Hasher{Secret: options.Secret, ShardCount: options.ShardCount}, options.ScratchDirectory, fieldCounts...), collection: collection}
 	index.rankings = ranking.NewGroup(cmp.Or(options.MaxSegmentEntities, segment.MaxLength))
 	index.liveHeads = options.LiveHeads
+	index.rankings.SetFuzzyFields(collection.FuzzyFields)
 	index.profiles.Store(new([]*indexedProfile))
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
@@ -186,6 +187,9 @@ func (x *Index) searchVisible(plan *query.Plan, scope *query.Scope, hits *query.
 	if profile := x.findRanking(&plan.Profile); profile != nil {
 		if profile.liveHeads.Search(plan, scope, hits) {
 			return nil
+		}
+		if profile.isIndexingFuzzyFields(plan) {
+			return query.ErrProfileNotReady
 		}
 		return search.Run(x.store, profile.Ranking, &profile.heads, plan, scope, hits)
 	}

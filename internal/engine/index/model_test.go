@@ -13,7 +13,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
-// model answers queries by brute force. Its texts are lower-case ASCII words and runs of Han characters.
+// model answers queries by brute force. Its texts are lower-case Latin and Cyrillic words and runs of Han characters.
 type model struct {
 	fields     []schema.Field
 	shardCount int
@@ -71,7 +71,7 @@ func (m *model) matchesCondition(condition *query.Condition, scope *query.Scope,
 }
 
 func containsWord(values []schema.Value, word string) bool {
-	if word[0] < 0x80 {
+	if isSpaced := word[0] < 0xe0; isSpaced {
 		word = " " + word + " "
 	}
 	return slices.ContainsFunc(values, func(value schema.Value) bool {
@@ -86,7 +86,7 @@ func (m *model) isCandidate(plan *query.Plan, scope *query.Scope, id string, val
 		!slices.ContainsFunc(plan.ExcludedLists, func(list int) bool { return scope.ViewerList(list).Contains(idKey) }) &&
 		(!plan.HasIDs || slices.ContainsFunc(plan.IDs, func(listed []byte) bool { return string(listed) == id })) &&
 		!slices.ContainsFunc(plan.Filters, func(filter query.Condition) bool { return !m.matchesCondition(&filter, scope, values) }) &&
-		!slices.ContainsFunc(strings.Fields(string(plan.Text)), func(word string) bool { return !containsWord(values, word) })
+		(plan.TextMatch.IsSet() || !slices.ContainsFunc(strings.Fields(string(plan.Text)), func(word string) bool { return !containsWord(values, word) }))
 }
 
 // findSource returns the source that an entity belongs to, and its boost. That is -Inf if no source matches.
@@ -139,7 +139,11 @@ func (m *model) listMatches(plan *query.Plan, scope *query.Scope) (matches []mat
 		}
 		source, boost := m.findSource(plan, scope, values)
 		bonus, hasVector := m.computeBonus(plan, scope, values)
-		hit := query.Hit{ID: []byte(id), Score: m.computeBaseScore(&plan.Profile, values) + boost + bonus}
+		textBonus, matchesText := matchText(plan, values)
+		hit := query.Hit{ID: []byte(id), Score: m.computeBaseScore(&plan.Profile, values) + boost + (bonus + textBonus)}
+		if !matchesText {
+			continue
+		}
 		if source == nil || !hasVector || (scope.HasMinScore && hit.Score < scope.MinScore) ||
 			(source.Group < len(scope.GroupMinScores) && hit.Score < scope.GroupMinScores[source.Group]) ||
 			(plan.PageAfter != nil && hit.Compare(&query.Hit{Score: plan.PageAfter.Score, ID: plan.PageAfter.ID}) <= 0) {

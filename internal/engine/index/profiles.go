@@ -77,6 +77,9 @@ func (x *Index) ListIndexedDefinitions() (indexed []schema.DefinitionID) {
 			indexed = append(indexed, profile.Profile.ID())
 		}
 	}
+	if fields := x.rankings.GetFuzzyFields(); len(fields) > 0 && x.hasIndexedFuzzyFields(fields) {
+		indexed = append(indexed, schema.NewFuzzyDefinitionID(fields))
+	}
 	return indexed
 }
 
@@ -128,6 +131,7 @@ func (x *Index) SetCollection(collection *schema.Collection) {
 	isReady := x.readBuildStates()
 	x.removeProfiles(func(profile *indexedProfile) bool { return x.isObsoleteIn(collection, profile, isReady) })
 	x.collection = collection
+	x.rankings.SetFuzzyFields(collection.FuzzyFields)
 	for _, store := range x.listEntityStores() {
 		store.SetFields(collection.Fields)
 	}

@@ -77,6 +77,9 @@ func (g *generator) drawText(wordCount, runLength int) string {
 			}
 		}
 	}
+	if len(g.collection.FuzzyFields) > 0 {
+		g.respellWords(words)
+	}
 	return strings.Join(words, " ")
 }
 
@@ -208,6 +211,9 @@ func (g *generator) drawQuery() (*query.Plan, *query.Scope) {
 		plan.Filters = append(plan.Filters, g.drawResidualFilter(scope))
 	}
 	plan.Text = []byte(g.drawText(pick(g.Rand, 0, 0, 0, 0, 1, 2, 2, 3), 4))
+	if len(g.collection.FuzzyFields) > 0 {
+		g.drawTextMatch(plan)
+	}
 	plan.HasIDs = g.IntN(20) == 0
 	if plan.HasIDs {
 		for number := range g.IntN(150) {

@@ -15,6 +15,8 @@ const (
 	// A distinct term takes indexBytesPerTerm in a dictionary, and up to buildBytesPerTerm more while that is built.
 	indexBytesPerTerm = 20
 	buildBytesPerTerm = 64
+	// A word of a fuzzy field takes up to vocabularyBytesPerTerm more, and as much again during a build.
+	vocabularyBytesPerTerm = 160
 	// emptyRankingBytes is the size of a memtable, and emptyStoreBytes that of the tables of a collection.
 	emptyRankingBytes = 512 << 10
 	emptyStoreBytes   = 1 << 20
@@ -24,7 +26,11 @@ const (
 // and what a build takes in addition until it ends.
 func EstimateIndexBytes(collection *schema.Collection, value schema.Value) (indexBytes, buildBytes int) {
 	termCount := text.EstimateDistinctTerms(value)
-	return max(indexBytesPerTextByte*len(value), indexBytesPerTerm*termCount) * len(listDefinitions(collection)), buildBytesPerTerm * termCount
+	indexBytes, buildBytes = max(indexBytesPerTextByte*len(value), indexBytesPerTerm*termCount), buildBytesPerTerm*termCount
+	if len(collection.FuzzyFields) > 0 {
+		indexBytes, buildBytes = indexBytes+vocabularyBytesPerTerm*termCount, buildBytes+vocabularyBytesPerTerm*termCount
+	}
+	return indexBytes * len(listDefinitions(collection)), buildBytes
 }
 
 // EstimateEmptyBytes returns about the memory of an index of collection without entities.
@@ -50,7 +56,7 @@ func (x *Index) MeasureSpace() (reusableBytes, fileBytes int) {
 }
 
 // EstimateGrowth returns about the memory that the index would add, if SetCollection received next, until every profile
-// is indexed. It is 0 if next adds no profile and no fixed-width field.
+// is indexed. It is 0 if next adds no profile, no fixed-width field and no fuzzy one.
 func (x *Index) EstimateGrowth(next *schema.Collection) (sizeBytes int) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -70,6 +76,9 @@ func (x *Index) EstimateGrowth(next *schema.Collection) (sizeBytes int) {
 		if field.IsDecayed() {
 			sizeBytes += decay.CounterSize * int(x.store.SlotCount())
 		}
+	}
+	if !x.collection.FuzzyFields.ContainsAll(next.FuzzyFields) {
+		sizeBytes += x.estimateFuzzyGrowth()
 	}
 	if addedCount == 0 {
 		return sizeBytes

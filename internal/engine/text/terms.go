@@ -2,7 +2,7 @@
 //
 // Normalization folds the spellings of a word into one, and the tokenizer derives terms from the
 // result. A text matches a query if it has all of the query's terms and phrases.
-// docs/index.md lists the rules.
+// A WordQuery also matches by prefixes, typos or only some of its words. docs/search.md lists the rules.
 package text
 
 import (
@@ -10,13 +10,12 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"github.com/dchest/siphash"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 // hashTerm is keyed, so that users cannot choose words whose hashes collide. The key is the cluster's secret,
 // and not a seed of the process, because saved indexes hold terms.
-func (t *tokenizer) hashTerm(term []byte) uint64 { return siphash.Hash(t.secret[0], t.secret[1], term) }
+func (t *tokenizer) hashTerm(term []byte) uint64 { return HashSpelling(t.secret, term) }
 
 // addGrams adds every substring of run that has gramLength characters.
 func (t *tokenizer) addGrams(run []byte, gramLength int) {
@@ -37,6 +36,7 @@ type Analyzer struct {
 	normalized, composed []byte
 	terms                []uint64
 	tokenizer            tokenizer
+	forms                Forms
 }
 
 // AppendTerms appends the 64-bit hashes of the terms of text, with repeats.
@@ -72,19 +72,26 @@ func (a *Analyzer) ParseQuery(secret shard.Secret, query *Query, text []byte) {
 	if len(query.Terms) == 0 {
 		query.Terms = append(query.Terms, a.tokenizer.hashTerm(nil)) // No text has the empty term.
 	}
-	slices.Sort(query.Terms)
-	query.Terms = slices.Compact(query.Terms)
+	query.sortTerms()
+}
+
+func (q *Query) sortTerms() {
+	slices.Sort(q.Terms)
+	q.Terms = slices.Compact(q.Terms)
 }
 
 // ContainsPhrases is Matches for a text that is known to have all of the query's terms.
 func (a *Analyzer) ContainsPhrases(query *Query, text []byte) bool {
-	normalized := a.normalize(text)
-	for phrase := range bytes.FieldsSeq(query.phrases) {
+	return query.hasPhrasesIn(a.normalize(text))
+}
+
+func (q *Query) hasPhrasesIn(normalized []byte) bool {
+	for phrase := range bytes.FieldsSeq(q.phrases) {
 		if !bytes.Contains(normalized, phrase) {
 			return false
 		}
 	}
-	for word := range bytes.FieldsSeq(query.inflectedWords) {
+	for word := range bytes.FieldsSeq(q.inflectedWords) {
 		if !containsInflection(normalized, word) {
 			return false
 		}

@@ -17,7 +17,10 @@ type tokenizer struct {
 	optionalTerms []uint64 // See isOptionalSymbol.
 	compound      compound
 	mentionEnd    int // The offset in text after the last mention.
+	tagEnd        int // The offset in text after the last tag of any kind.
 	scratch       []byte
+	forms         *Forms        // If set, it receives the spellings of the terms.
+	splitter      *wordSplitter // If set, it divides the terms of query into words.
 }
 
 // compound is a series of words joined by punctuation, such as don't, red_owl or 3.14.
@@ -38,14 +41,24 @@ func (c *compound) reset() {
 	*c = compound{text: c.text[:0], series: c.series[:0], starts: [...]int{-1, -1, -1}}
 }
 
-func (t *tokenizer) addTerm(term []byte) { t.terms = append(t.terms, t.hashTerm(term)) }
+func (t *tokenizer) addTerm(term []byte) {
+	hash := t.hashTerm(term)
+	t.terms = append(t.terms, hash)
+	if t.forms != nil {
+		t.forms.add(term, hash)
+	}
+}
 
 // appendTerms appends the terms of a document or, if query is not nil, of a query, to which it adds the phrases.
 func (t *tokenizer) appendTerms(secret shard.Secret, terms []uint64, text []byte, query *Query) []uint64 {
 	t.secret = secret
 	t.text, t.query, t.terms, t.optionalTerms, t.mentionEnd = text, query, terms, t.optionalTerms[:0], 0
+	t.tagEnd = 0
 	t.compound.reset()
 	for start := len(padding); start < len(text)-len(padding); {
+		if t.splitter != nil {
+			t.splitter.visitOffset(t, start)
+		}
 		end := findSegmentEnd(text, start)
 		switch first := text[start]; {
 		case end == start:
@@ -161,6 +174,9 @@ func (t *tokenizer) finishCompound() {
 		t.addTerm(whole)
 	default:
 		t.terms = append(t.terms, c.series...)
+		if t.forms != nil {
+			t.forms.add(whole, t.hashTerm(whole))
+		}
 	}
 }
 
@@ -239,6 +255,7 @@ func (t *tokenizer) addTag(start int) {
 	}
 	if hasLetter {
 		t.addTerm(t.scratch)
+		t.tagEnd = end
 	}
 	if sign == '@' {
 		t.mentionEnd = end

@@ -134,7 +134,7 @@ func (s *Search) RecordOutcome(isProven bool, now time.Time) {
 			alternatives = append(alternatives, filter)
 		}
 	}
-	demanded.Text = s.plan.Text
+	demanded.Text = s.plan.GetRequiredText()
 	if len(s.requiredTerms) > 0 && c.recordMiss(&demanded, now) {
 		return
 	}

@@ -32,6 +32,7 @@ func (r *proofRates) findRate(plan *query.Plan, hasViewer bool) *proofRate {
 	shape = codec.AppendBool(codec.AppendBool(codec.AppendBool(shape, hasViewer), len(plan.Text) > 0), plan.PageAfter != nil)
 	shape = append(codec.AppendBool(shape, plan.SumsBoosts), byte(len(plan.Caps.GroupHits)), byte(plan.Caps.ValueField))
 	shape = codec.AppendBool(shape, plan.Projection.IsSet)
+	shape = codec.AppendBool(codec.AppendBool(shape, plan.TextMatch.WidensMatches()), plan.TextMatch.Weight > 0)
 	if similarity := &plan.Similarity; similarity.IsSet() { // The higher its weight, the fewer pages are proven.
 		shape = codec.AppendBool(append(shape, byte(math.Ilogb(similarity.Weight))), similarity.IsExact)
 	}

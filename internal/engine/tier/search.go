@@ -248,7 +248,7 @@ func (s *Search) restrictByTerms(shards shard.Set, terms []uint64, last *query.H
 	minScore := s.plan.Profile.MinScore()
 	s.matchedRules = s.trie.appendSubsets(s.matchedRules[:0], terms)
 	for _, rule := range s.matchedRules {
-		if rule.phrases != "" && rule.phrases != string(s.plan.Text) {
+		if rule.phrases != "" && rule.phrases != string(s.plan.GetRequiredText()) {
 			continue
 		}
 		if !s.view.getHighestBound(rule).mayPrecede(last, boost, minScore) {

@@ -79,7 +79,7 @@ func (p *termParser) appendRequiredTerms(terms []uint64, plan *query.Plan, field
 			terms = append(terms, entity.TermKey(filter.Field, filter.Keys.At(0)))
 		}
 	}
-	p.analyzer.ParseQuery(secret, &p.text, plan.Text)
+	p.analyzer.ParseQuery(secret, &p.text, plan.GetRequiredText())
 	for _, term := range p.text.Terms {
 		terms = append(terms, entity.TermKey(entity.TextField, term))
 	}

@@ -25,6 +25,10 @@ func listQueryScenarios() []scenario {
 	return []scenario{
 		newQueryScenario("feed", "the standard feed, as the reference for the next scenarios", changeFeed(func(*session, *workload.Random, *workload.Query) {})),
 		newQueryScenario("search", "the standard search", func(_ context.Context, s *session) (drawQueryFunc, error) { return s.workload.DrawSearchQuery, nil }),
+		newTypedScenario("autocomplete", "a search whose last word is a prefix, ranked with a weight of 20", (*workload.Workload).DrawAutocompleteQuery),
+		newTypedScenario("typos", "a search with a typo, ranked with a weight of 20", (*workload.Workload).DrawTypoQuery),
+		newTypedScenario("ten-typos", "ten words with typos and a prefix, of which five must match", (*workload.Workload).DrawLongTypoQuery),
+		newTypedScenario("any-word", "any of five common words, ranked with a weight of 20", (*workload.Workload).DrawAnyWordQuery),
 		newQueryScenario("heavy-viewer", "30,000 seen items, most at the top, and 3,000 follows", prepareHeavyViewers),
 		newQueryScenario("new-viewer", "a viewer with no lists", changeFeed(func(s *session, _ *workload.Random, query *workload.Query) {
 			query.Viewer += uint32(s.workload.ViewerCount + workload.HeavyViewerCount)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"go/build"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -47,13 +48,13 @@ func FuzzDecodeJSON(f *testing.F) {
 
 func TestImportsNoServerCode(t *testing.T) {
 	const module = "github.com/feeddb/feeddb/"
-	for _, directory := range []string{".", "../workload", "../../../api"} {
+	for _, directory := range []string{".", "../workload", "../textmatch", "../../../api"} {
 		imported, err := build.ImportDir(directory, 0)
 		if err != nil {
 			t.Fatal(err)
 		}
 		for _, path := range imported.Imports {
-			if strings.HasPrefix(path, module) && path != module+"api" && path != module+"internal/lab/workload" {
+			if strings.HasPrefix(path, module) && !slices.Contains([]string{"api", "internal/lab/workload", "internal/lab/textmatch"}, path[len(module):]) {
 				t.Errorf("package %s imports %s", imported.Name, path)
 			}
 		}

@@ -164,11 +164,15 @@ func (c *hitCheck) checkHit(hit *Hit, requireSettled bool) error {
 		return c.checkPersonalisedHit(hit, item.CreatedAtMs, first, last)
 	}
 	boost := hit.Score - c.query.ComputeBaseScore(hit.Counters, item.CreatedAtMs)
+	if c.query.Kind == workload.QuerySearch {
+		textBonus, isPossible := c.findTextBonus(hit, first, last)
+		if !isPossible {
+			return fmt.Errorf("caption %q is not a current caption that has every searched word", hit.Caption)
+		}
+		boost -= textBonus
+	}
 	if !c.isBoostPossible(hit, &facts, boost, first, last) {
 		return fmt.Errorf("score %v with counters %v implies boost %v, which does not fit the matching sources and the name %q", hit.Score, hit.Counters, boost, workload.ForYouSources[hit.Source].Name)
-	}
-	if c.query.Kind == workload.QuerySearch && !c.isCaptionPossible(hit, first, last) {
-		return fmt.Errorf("caption %q is not a current caption that has every searched word", hit.Caption)
 	}
 	return nil
 }
@@ -273,14 +277,15 @@ func (c *hitCheck) isBoostPossible(hit *Hit, facts *itemFacts, boost float64, fi
 	return last == workload.Edited && isNear(boost, c.query.FindBoost(editedTopics.Values()))
 }
 
-func (c *hitCheck) isCaptionPossible(hit *Hit, first, last workload.Revision) bool {
+// findTextBonus reports whether the hit's caption is one that its item may have, and matches.
+func (c *hitCheck) findTextBonus(hit *Hit, first, last workload.Revision) (bonus float64, isPossible bool) {
 	generator := c.history.workload
 	var buffer [160]byte
 	for revision := first; revision <= last; revision++ {
 		caption := generator.Caption(hit.Item, revision)
-		if caption.ContainsAll(&c.query.Words) && bytes.Equal(hit.Caption, workload.AppendCaption(buffer[:0], c.query.Language, caption.Values())) {
-			return true
+		if bytes.Equal(hit.Caption, workload.AppendCaption(buffer[:0], c.query.Language, caption.Values())) {
+			return c.query.ComputeTextBonus(&caption)
 		}
 	}
-	return false
+	return 0, false
 }

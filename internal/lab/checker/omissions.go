@@ -59,6 +59,8 @@ func (h *History) NewSample(query *workload.Query, answer *Answer) *Sample {
 		sample.answer.ViewerMissing, sample.minBaseScore = answer.ViewerMissing, sample.minBaseScore-workload.FollowBoost-workload.InterestBoost
 	case query.Kind == workload.QueryFeed:
 		sample.minBaseScore -= workload.FollowBoost
+	case query.Typed != nil:
+		sample.minBaseScore -= query.Typed.Weight
 	}
 	return sample
 }
@@ -197,10 +199,13 @@ func (s *omissionScan) findLowestBoost(sample *Sample, state *itemState, candida
 		_, mustFollow := sample.lists.getFollowState(candidate.Creator)
 		return 0, mustFollow
 	case workload.QuerySearch:
+		boost = math.Inf(1)
 		for revision := first; revision <= last; revision++ {
-			if !s.getCaption(candidate.Item, revision).ContainsAll(&sample.Query.Words) {
+			bonus, isMatch := sample.Query.ComputeTextBonus(s.getCaption(candidate.Item, revision))
+			if !isMatch {
 				return 0, false
 			}
+			boost = min(boost, bonus)
 		}
 	}
 	return boost, true

@@ -45,7 +45,7 @@ func TestConformance(t *testing.T) {
 		{"matching", checkMatching}, {"ranking", checkRanking}, {"future timestamps", checkFutureTimestamps},
 		{"decayed counters", checkDecayedCounters}, {"rates", checkRates}, {"weights", checkWeights}, {"weighted sources", checkWeightedSources},
 		{"vectors", checkVectors}, {"similarity", checkSimilarity},
-		{"text", checkText}, {"invalid queries", checkInvalidQueries},
+		{"text", checkText}, {"text match", checkTextMatch}, {"random text matches", checkTextMatchEqualsBruteForce}, {"invalid queries", checkInvalidQueries},
 		{"viewer lifecycle", checkViewerLifecycle}, {"scrolling", checkScrolling}, {"answer size", checkAnswerSize}, {"long values", checkLongValuesOfEachType},
 		{"composed pages", checkComposedPages}, {"reranked pages", checkRerankedPages}, {"explored pages", checkExploredPages},
 		{"counts and omissions", checkCountsAndOmissions}, {"counts with similarity", checkCountsWithSimilarity}, {"large counts", checkLargeCounts},

@@ -119,6 +119,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{mutation.KeepWeightsAfterSet, "split-region", audit.Weights},
 		{mutation.NeverClampWeights, "split-region", audit.Ranking},
 		{mutation.IgnoreOmittedMatches, "kill-node", audit.Freshness},
+		{mutation.TruncateTypos, "no-fault", audit.Freshness},
+		{mutation.SkipMemtableSketches, "no-fault", audit.ReadYourWrites},
 		{mutation.ShortenGap, "no-fault", audit.Ranking},
 		{mutation.CountWithoutSources, "no-fault", audit.Counts},
 		{mutation.OmitWithoutVerdict, "no-fault", audit.Omissions},

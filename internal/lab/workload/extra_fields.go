@@ -11,6 +11,8 @@ const (
 	HashtagField ExtraFields = 1 << iota
 	// AudienceFields are the keyword "country" and the number "age_rating".
 	AudienceFields
+	// FuzzyCaption adds no field, and makes "caption" fuzzy.
+	FuzzyCaption
 )
 
 const (
@@ -56,6 +58,7 @@ func (w *Workload) BuildItemSchema(profiles ...*Profile) api.Schema {
 	if w.ExtraFields&AudienceFields != 0 {
 		schema.Fields["country"], schema.Fields["age_rating"] = api.Field{Type: "keyword"}, api.Field{Type: "number"}
 	}
+	schema.Fields["caption"] = api.Field{Type: "text", Fuzzy: w.ExtraFields&FuzzyCaption != 0}
 	for _, profile := range profiles {
 		schema.RankProfiles[profile.Name] = profile.buildDefinition()
 	}

@@ -170,8 +170,7 @@ func (w *Workload) AppendQueryJSON(buffer []byte, query *Query) []byte {
 	case QueryPersonalised:
 		buffer = appendFilters(w.appendPersonalisation(buffer), query)
 	case QuerySearch:
-		buffer = append(appendText(append(buffer, `"text":"`...), query.Language, query.Words.Values(), true), `",`...)
-		buffer, extraField = appendFilters(buffer, query), `,"caption"`
+		buffer, extraField = appendFilters(appendSearchText(buffer, query), query), `,"caption"`
 	case QueryLookup, QueryEntity:
 		buffer = appendIDMember(buffer, "ids", ItemPrefix, query.Items...)
 	case QueryFollowing:

@@ -48,6 +48,7 @@ type Query struct {
 	// IgnoresFollows removes the source of followed creators from a QueryFeed.
 	IgnoresFollows bool
 	Words          Words
+	Typed          *TypedSearch
 	Items          []uint32 // Sorted.
 	Creator        uint32
 	Hashtag        uint16

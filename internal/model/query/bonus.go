@@ -2,7 +2,7 @@ package query
 
 import "math"
 
-// A bonus is a term of a score that only the entity's row can tell, such as the weighted cosine of a Similarity. It is added
+// A bonus is a term of a score that only the entity's row can tell, the weighted cosine of a Similarity or quality of a TextMatch. It is added
 // last: score = (base + boost) + bonus. Indexes and top tiers bound only base + boost, and compare that with SubtractBonus
 // of the score to beat, so none of their bounds knows about bonuses.
 
@@ -11,7 +11,7 @@ func (s *Scope) ComputeMaxBonus(plan *Plan) (maxBonus float64) {
 	if len(s.ResolveTarget(&plan.Similarity)) > 0 {
 		maxBonus += plan.Similarity.Weight
 	}
-	return maxBonus
+	return maxBonus + plan.TextMatch.Weight
 }
 
 // SubtractBonus returns a value of base + boost below which no bonus up to maxBonus gives score. It allows for rounding errors.

@@ -19,6 +19,7 @@ func (c Counting) IsSet() bool { return c.ShardCount > 0 }
 func (p *Plan) IsolateCount(excludedIDs KeyList, shardCount int) Plan {
 	isolated := p.isolateMatching()
 	isolated.PageAfter, isolated.ExcludedIDs, isolated.Counting = nil, excludedIDs, Counting{shardCount}
+	isolated.TextMatch.Weight = 0 // It changes no match, and would make the count read each text.
 	return isolated
 }
 

@@ -56,7 +56,7 @@ func (p *Plan) RestrictToStage(last Stage) Plan {
 		restricted.Sources, restricted.SumsBoosts = nil, false
 	}
 	if last < d.GetTextStage() {
-		restricted.Text = nil
+		restricted.Text, restricted.TextMatch = nil, TextMatch{}
 		restricted.Filters = slices.Concat(p.Filters[:max(last+1-StageFirstFilter, 0)], p.Filters[d.FilterCount:])
 	}
 	if last < StageExclusion {

@@ -36,6 +36,7 @@ const (
 	extensionDraw
 	extensionWeightedSources
 	extensionSimilarity
+	extensionTextMatch
 )
 
 const (
@@ -68,6 +69,9 @@ func (p *Plan) appendExtensions(buffer []byte) []byte {
 	if p.Draw.Count > 0 {
 		buffer = p.Draw.appendTo(append(buffer, extensionDraw))
 	}
+	if p.TextMatch.IsSet() {
+		buffer = p.TextMatch.appendTo(append(buffer, extensionTextMatch))
+	}
 	if p.Similarity.IsSet() {
 		buffer = p.Similarity.appendTo(append(buffer, extensionSimilarity))
 	}
@@ -79,7 +83,7 @@ func (p *Plan) readExtensions(reader *codec.Reader) {
 	p.IncludesDeleted, p.ClearedVersion, p.ViewerClearedVersion = false, 0, 0
 	p.SumsBoosts, p.Caps = false, Caps{GroupHits: p.Caps.GroupHits[:0]}
 	p.Projection, p.Draw = Projection{ValueFields: p.Projection.ValueFields[:0]}, Draw{Filters: p.Draw.Filters[:0]}
-	p.Similarity = Similarity{}
+	p.Similarity, p.TextMatch = Similarity{}, TextMatch{}
 	for reader.Len() > 0 {
 		switch tag := reader.Byte(); tag {
 		case extensionCounting:
@@ -98,6 +102,8 @@ func (p *Plan) readExtensions(reader *codec.Reader) {
 			p.readProjection(reader)
 		case extensionDraw:
 			p.Draw.decode(reader)
+		case extensionTextMatch:
+			p.TextMatch.decode(reader)
 		case extensionSimilarity:
 			p.Similarity.decode(reader)
 		default:

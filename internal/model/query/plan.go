@@ -96,10 +96,11 @@ type Plan struct {
 	// ClearedVersion and ViewerClearedVersion tell the collection, and the viewer's, from others that had or will have their ids.
 	ClearedVersion, ViewerClearedVersion uint64
 	// Profile is the whole definition, without Previous, so every node scores by the same one.
-	Profile schema.RankProfile
-	Sources []Source // Empty means that every entity matches, with boost 0.
-	Filters []Condition
-	Text    []byte // Empty means no text condition.
+	Profile   schema.RankProfile
+	Sources   []Source // Empty means that every entity matches, with boost 0.
+	Filters   []Condition
+	Text      []byte // Empty means no text condition.
+	TextMatch TextMatch
 	// IDs restricts the candidates if HasIDs is set. It has no repeats.
 	IDs    [][]byte
 	HasIDs bool

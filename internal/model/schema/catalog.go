@@ -122,6 +122,8 @@ type Collection struct {
 	Version  uint64        `json:"version"`
 	Fields   []Field       `json:"fields"`             // Later versions only append.
 	Profiles []RankProfile `json:"profiles,omitempty"` // Sorted by Name.
+	// FuzzyFields holds the text fields that prefixes and typos match.
+	FuzzyFields FieldList `json:"fuzzy_fields,omitempty"`
 	// DefaultProfile is empty or the name of one of Profiles.
 	DefaultProfile string     `json:"default_profile,omitempty"`
 	Retention      *Retention `json:"retention,omitempty"` // Once set, it stays, with the same Field.

@@ -42,7 +42,7 @@ func (c *Catalog) Evolve(name string, definition api.Schema, ifVersion *uint64) 
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkFieldTypes(next); err != nil {
+	if err := cmp.Or(c.checkFieldTypes(next), c.checkFuzzyFields(next)); err != nil {
 		return nil, err
 	}
 	return c.replaceCollection(next), nil
@@ -79,6 +79,9 @@ func (c *Collection) applyDefinition(definition api.Schema) (*Collection, error)
 	if err := next.addFields(definition.Fields); err != nil {
 		return nil, err
 	}
+	if err := next.setFuzzyFields(definition.Fields); err != nil {
+		return nil, err
+	}
 	if err := next.addProfiles(definition.RankProfiles, c); err != nil {
 		return nil, err
 	}
@@ -91,7 +94,8 @@ func (c *Collection) applyDefinition(definition api.Schema) (*Collection, error)
 	sameProfiles := slices.EqualFunc(next.Profiles, c.Profiles, func(a, b RankProfile) bool {
 		return a.Name == b.Name && a.Version == b.Version
 	})
-	if len(next.Fields) == len(c.Fields) && sameProfiles && next.DefaultProfile == c.DefaultProfile && next.Retention == c.Retention {
+	sameFields := len(next.Fields) == len(c.Fields) && slices.Equal(next.FuzzyFields, c.FuzzyFields)
+	if sameFields && sameProfiles && next.DefaultProfile == c.DefaultProfile && next.Retention == c.Retention {
 		return c, nil
 	}
 	return next, nil
@@ -256,8 +260,8 @@ func (c *Collection) Definition() api.Schema {
 	if len(c.Profiles) > 0 {
 		definition.RankProfiles = map[string]api.RankProfile{}
 	}
-	for _, field := range c.Fields {
-		definition.Fields[field.Name] = api.Field{Type: field.Type.String(), TTL: formatDuration(field.TTL), HalfLife: formatDuration(field.HalfLife), Dimensions: field.Dimensions}
+	for id, field := range c.Fields {
+		definition.Fields[field.Name] = api.Field{Type: field.Type.String(), Fuzzy: c.FuzzyFields.Contains(FieldID(id)), TTL: formatDuration(field.TTL), HalfLife: formatDuration(field.HalfLife), Dimensions: field.Dimensions}
 	}
 	for _, profile := range c.Profiles {
 		exported := api.RankProfile{Weights: c.describeWeights(profile.Weights), HalfLife: formatDuration(profile.HalfLife)}

@@ -72,11 +72,11 @@ func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int
 	p.hasher = shard.Hasher{Secret: catalog.Secret, ShardCount: shardCount}
 	p.catalog = catalog
 	var collection, includeDeleted, profile, limit, deadline, viewer, sources, filters, exclude, text, ids, stale, fields, pageAfter, cursor, explain jsontree.Value
-	var boostMode, diversity, reranking, explore, similarity, count jsontree.Value
+	var textMatch, boostMode, diversity, reranking, explore, similarity, count jsontree.Value
 	if !p.parseBody(body) || !p.bindObject(p.root,
 		required("collection", &collection), optional("rank_profile", &profile), optional("limit", &limit), optional("include_deleted", &includeDeleted),
 		optional("deadline_ms", &deadline), optional("viewer", &viewer), optional("sources", &sources),
-		optional("filters", &filters), optional("exclude", &exclude), optional("text", &text), optional("ids", &ids),
+		optional("filters", &filters), optional("exclude", &exclude), optional("text", &text), optional("text_match", &textMatch), optional("ids", &ids),
 		optional("boost_mode", &boostMode), optional("diversity", &diversity), optional("rerank", &reranking), optional("explore", &explore), optional("similarity", &similarity),
 		optional("stale", &stale), optional("fields", &fields), optional("page_after", &pageAfter), optional("cursor", &cursor), optional("explain", &explain), optional("count", &count)) {
 		return nil, p.err
@@ -99,6 +99,7 @@ func (p *QueryParser) Parse(body []byte, catalog *schema.Catalog, shardCount int
 	if text.IsPresent() {
 		p.query.Plan.Text = p.readString(text, api.MaxQueryTextBytes)
 	}
+	p.readTextMatch(textMatch)
 	p.query.Explain, p.query.Plan.IncludesDeleted = p.readFlag(explain), p.readFlag(includeDeleted)
 	p.readProfile(profile)
 	p.readStale(stale)

@@ -37,9 +37,9 @@ func ParseSchema(body []byte) (api.Schema, *api.Error) {
 }
 
 func (r *reader) readFieldDefinition(value jsontree.Value) api.Field {
-	var fieldType, ttl, halfLife, dimensions jsontree.Value
-	r.bindObject(value, required("type", &fieldType), optional("ttl", &ttl), optional("half_life", &halfLife), optional("dimensions", &dimensions))
-	field := api.Field{Type: r.readOptionalString(fieldType), TTL: r.readOptionalString(ttl), HalfLife: r.readOptionalString(halfLife)}
+	var fieldType, fuzzy, ttl, halfLife, dimensions jsontree.Value
+	r.bindObject(value, required("type", &fieldType), optional("fuzzy", &fuzzy), optional("ttl", &ttl), optional("half_life", &halfLife), optional("dimensions", &dimensions))
+	field := api.Field{Type: r.readOptionalString(fieldType), Fuzzy: r.readFlag(fuzzy), TTL: r.readOptionalString(ttl), HalfLife: r.readOptionalString(halfLife)}
 	if dimensions.IsPresent() {
 		field.Dimensions = int(r.readInteger(dimensions, 1, api.MaxDimensions))
 	}

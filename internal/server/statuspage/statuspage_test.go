@@ -165,6 +165,16 @@ func checkQueryForm(p page, cluster *localcluster.Cluster) {
 	p.waitForText("#hits", markup)
 	p.waitForText("#hits", fmt.Sprint(largeCount))
 	p.waitForVisibleCount("#hits img", 0)
+
+	schema.Fields["caption"] = api.Field{Type: "text", Fuzzy: true}
+	_, err = connection.PutSchema(t.Context(), "videos", schema)
+	assertion.RequireNoError(t, err)
+	p.editRequest(`{"collection": "videos", "rank_profile": "top", "deadline_ms": 5000, "text": "paino dog", "text_match": {"typos": true}}`)
+	p.waitForValue("#matching", "typos")
+	p.runQueryUntil("Complete: 0 hits")
+	p.performSteps(chromedp.SendKeys(chromedp.CSS("#min-words"), "1"))
+	p.waitForValue("#request", `"min_words": 1`)
+	p.runQueryUntil("Complete: 1 hit ")
 }
 
 func checkAnswerDetails(p page, cluster *localcluster.Cluster) {

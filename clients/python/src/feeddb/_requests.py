@@ -28,6 +28,7 @@ class Field(TypedDict, total=False):
         ]
     ]
     dimensions: int  # A vector requires it.
+    fuzzy: bool  # Lets the prefixes and typos of a TextMatch match a text field.
     ttl: str
     half_life: str
 
@@ -188,6 +189,15 @@ class SupportsToList(Protocol):
         """Return the elements as Python numbers."""
 
 
+class TextMatch(TypedDict, total=False):
+    """Changes how a query's text matches. prefix and typos require a text field with fuzzy."""
+
+    prefix: bool  # The last word, from 2 letters, also matches the words that start with it.
+    typos: bool  # A word of 4 or more letters also matches at one edit, and of 8 or more at two.
+    min_words: int  # The number of distinct words that must match. The default is all.
+    weight: float  # Adds weight times the quality of a match, from 0 to 1, to its score.
+
+
 class Similarity(TypedDict, total=False):
     """Adds weight * cosine to each score. It has one of to, to_viewer and to_id. Items without a vector never match."""
 
@@ -228,6 +238,7 @@ class Query(TypedDict, total=False):
     similarity: Similarity
     filters: list[Filter]
     text: str
+    text_match: TextMatch
     ids: list[str]
     exclude: Exclude
     page_after: PageAfter

@@ -17,6 +17,7 @@ export interface QueryRequest {
   similarity?: Similarity;
   filters?: readonly Filter[];
   text?: string;
+  text_match?: TextMatch;
   ids?: readonly string[];
   exclude?: Exclude;
   page_after?: PageAfter;
@@ -121,4 +122,16 @@ export interface PageAfter {
   shard?: number;
   fields?: unknown;
   source?: string;
+}
+
+/** Changes how a query's text matches. prefix and typos require a text field with fuzzy. */
+export interface TextMatch {
+  /** The last word, from 2 letters, also matches the words that start with it. */
+  prefix?: boolean;
+  /** A word of 4 or more letters also matches at one edit, and of 8 or more at two. */
+  typos?: boolean;
+  /** The number of distinct words that must match. The default is all. */
+  min_words?: number;
+  /** Adds weight times the quality of a match, from 0 to 1, to its score. */
+  weight?: number;
 }

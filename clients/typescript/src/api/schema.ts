@@ -21,6 +21,8 @@ export interface Field {
   ttl?: string;
   /** Makes a counter decay. A weights field requires it. */
   half_life?: string;
+  /** Lets the prefixes and typos of a TextMatch match a text field. */
+  fuzzy?: boolean;
 }
 
 /** The base score log2(1 + max(0, sum of weight * value)) + unix_ms(time_field) / half_life_ms. */

@@ -9,6 +9,7 @@ import (
 	"github.com/feeddb/feeddb/internal/base/prefetch"
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/segment"
+	"github.com/feeddb/feeddb/internal/engine/index/vocabulary"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -112,8 +113,9 @@ type build struct {
 	inputs      []*Segment
 	generation  Generation
 	entries     offheap.Buffer[buildEntry]
-	totalWeight int    // Of entries.
-	rankOffset  uint32 // Of the first output. It is not 0 if the build merges the later segments of other builds.
+	vocabulary  vocabulary.Vocabulary // Of the view that the build publishes.
+	totalWeight int                   // Of entries.
+	rankOffset  uint32                // Of the first output. It is not 0 if the build merges the later segments of other builds.
 }
 
 // buildPart is a range of a build's sorted entries that becomes one segment.
@@ -121,6 +123,7 @@ type buildPart struct {
 	entries    []buildEntry
 	output     *Segment
 	sumLimits  offheap.Buffer[sumLimit] // By rank.
+	words      []vocabulary.Entry       // Of the output's fuzzy fields.
 	needsFlush bool
 	isTooLarge bool // The entries have more postings than a segment holds, so output is incomplete.
 }
@@ -266,6 +269,8 @@ func (b *build) indexPart(part *buildPart) {
 		terms      = entity.Terms{ConsumeBlobKeys: builder.AddWords}
 		columnKeys []uint64
 	)
+	output.FuzzyFields = b.group.GetFuzzyFields()
+	fuzzy := newFuzzyCollector(output.FuzzyFields)
 	b.forEachBatch(part.entries, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
 		if builder.CountPostings() > b.group.maxPostingCount {
 			return
@@ -274,7 +279,8 @@ func (b *build) indexPart(part *buildPart) {
 		for index, entry := range batch {
 			rank := start + index
 			output.slots.Items[rank], terms.Keys, terms.KeywordCount, columnKeys = entry.taggedSlot, terms.Keys[:0], 0, columnKeys[:0]
-			if layout.ReadRow(entry.slot(), &row) && b.readTerms(layout, entry.slot(), &row, &terms) {
+			isCurrent := layout.ReadRow(entry.slot(), &row) && b.readTerms(layout, entry.slot(), &row, &terms)
+			if isCurrent {
 				for column := range rangeFields {
 					key, _ := rangeFields[column].Key(row.Words)
 					columnKeys = append(columnKeys, key)
@@ -284,9 +290,16 @@ func (b *build) indexPart(part *buildPart) {
 				}
 				part.sumLimits.Items[rank] = b.encodeSumLimit(b.computeMaxSum(output.Bound(uint32(rank)), &row))
 			}
-			builder.Add(terms.Keys[terms.KeywordCount:], terms.Keys[:terms.KeywordCount], columnKeys)
+			keywordKeys := terms.Keys[:terms.KeywordCount]
+			if isCurrent && fuzzy != nil {
+				keywordKeys = fuzzy.addKeys(keywordKeys, b.store.Layout(), b.store.Record(row.Record))
+			}
+			builder.Add(terms.Keys[terms.KeywordCount:], keywordKeys, columnKeys)
 		}
 	})
+	if fuzzy != nil {
+		part.words, builder.UnsignedKeys = fuzzy.words, fuzzy.allKeys
+	}
 	part.isTooLarge = builder.CountPostings() > b.group.maxPostingCount && len(part.entries) > 1
 	if part.isTooLarge {
 		builder.Discard()
@@ -305,10 +318,12 @@ func (b *build) findMemtableEntry(slot entity.Slot) (_ *Memtable, index int) {
 }
 
 func (b *build) prefetchTerms(layout *entity.Layout, batch []buildEntry) {
-	if b.memtables == nil {
+	if b.memtables == nil || len(b.group.GetFuzzyFields()) > 0 {
 		for index := range batch {
 			b.store.PrefetchRecordOf(layout, batch[index].slot())
 		}
+	}
+	if b.memtables == nil {
 		return
 	}
 	for _, entry := range batch {
@@ -342,6 +357,7 @@ func (b *build) readTerms(layout *entity.Layout, slot entity.Slot, row *entity.R
 func (b *build) publish(parts []*buildPart) bool {
 	b.publishMutex.Lock()
 	defer b.publishMutex.Unlock()
+	b.vocabulary = b.extendVocabulary(parts)
 	if b.BeforePublish != nil && !b.isClosed.Load() {
 		epoch := b.store.Epochs.Enter()
 		b.BeforePublish(b.replaceInputs(b.View(), parts))
@@ -364,6 +380,7 @@ func (b *build) replaceInputs(view *View, parts []*buildPart) *View {
 	next := &View{
 		Generation:      view.Generation,
 		SegmentsVersion: view.SegmentsVersion + 1,
+		Vocabulary:      b.vocabulary,
 		Segments:        slices.DeleteFunc(slices.Clone(view.Segments), func(segment *Segment) bool { return slices.Contains(b.inputs, segment) }),
 		Memtables:       slices.DeleteFunc(slices.Clone(view.Memtables), func(memtable *Memtable) bool { return slices.Contains(b.memtables, memtable) }),
 	}

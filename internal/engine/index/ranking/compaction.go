@@ -103,7 +103,7 @@ func (r *Ranking) claimCompaction(ratio float64) (inputs []*Segment, weight int,
 		default:
 			later = append(later, segment)
 		}
-		if segment.needsRebuild() {
+		if segment.needsRebuild() || r.group.hasOtherFuzzyFields(segment) {
 			rebuildCandidates = append(rebuildCandidates, segment)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/feeddb/feeddb/internal/engine/index/segment"
+	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
 // compactionClassCount covers every weight of a compaction, with one class for each factor of 4.
@@ -27,6 +28,7 @@ type Group struct {
 	// partWeight starts as maxSegmentWeight, and falls whenever the entities of a part exceed maxPostingCount.
 	partWeight   atomic.Int64
 	rankingCount atomic.Int32
+	fuzzyFields  atomic.Pointer[schema.FieldList]
 	// Each semaphore holds one element for each running build of its kind. A single ranking seldom waits for one.
 	initialBuilds, flushes chan struct{}
 	compactions            [compactionClassCount]chan struct{}

@@ -92,6 +92,7 @@ type Memtable struct {
 	terms       []uint64 // The Layout.AppendTerms of each entry up to maxAnalyzedWeight and maxKeptTerms. Only a flush reads it.
 	termOffsets [memtableCapacity + 1]uint32
 	generation  Generation
+	sketches    atomic.Pointer[sketchTable] // Nil until an entry of a collection with a fuzzy field arrives.
 	length      atomic.Int32
 	entries     [memtableCapacity]MemtableEntry
 	signatures  [memtableCapacity]Signature

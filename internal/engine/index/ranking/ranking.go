@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/engine/text"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"golang.org/x/sys/cpu"
 )
@@ -84,7 +85,7 @@ func (r *Ranking) EstimateSize() int {
 	const bytesPerEntry, bytesPerTerm = 32, 4
 	r.mutex.Lock() // No segment of the current view is freed meanwhile.
 	defer r.mutex.Unlock()
-	view, sizeBytes := r.View(), 8*int(r.store.SlotCount())
+	view, sizeBytes := r.View(), 8*int(r.store.SlotCount())+r.View().Vocabulary.SizeBytes()
 	for _, memtable := range view.Memtables {
 		sizeBytes += bytesPerEntry*int(memtable.length.Load()) + bytesPerTerm*len(memtable.terms)
 	}
@@ -143,14 +144,16 @@ type Change struct {
 	Slot   entity.Slot
 	entity.Row
 
-	Terms     entity.Terms
-	signature Signature
-	hasTerms  bool // Terms and signature are those of Row. All rankings share them.
+	Terms       entity.Terms
+	signature   Signature
+	hasTerms    bool // Terms and signature are those of Row. All rankings share them.
+	sketches    []text.Sketch
+	hasSketches bool // Likewise.
 }
 
 // Reset starts the change of another entity.
 func (c *Change) Reset(layout *entity.Layout, slot entity.Slot) {
-	c.Layout, c.Slot, c.hasTerms = layout, slot, false
+	c.Layout, c.Slot, c.hasTerms, c.hasSketches = layout, slot, false, false
 }
 
 func (c *Change) extractTerms(store *entity.Store) {
@@ -199,10 +202,16 @@ func (r *Ranking) appendEntry(change *Change, maxSum float64, flags uint32) (nee
 		analyzedWeight = weight
 		change.extractTerms(r.store)
 	}
+	if change.hasTerms && len(r.group.GetFuzzyFields()) > 0 {
+		change.extractSketches(r.store)
+	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	memtable := r.View().openMemtable()
+	if change.hasSketches {
+		memtable.storeSketches(change)
+	}
 	sequence := memtable.appendEntry(entry, change) // Before the placement, so that a search that skips the old entry finds this one.
 	atomic.StoreUint64(r.placements.Word(change.Slot), uint64(newPlacement(sequence, r.encodeSumLimit(maxSum))))
 	memtable.weight += weight

@@ -13,6 +13,7 @@ import (
 	"github.com/feeddb/feeddb/internal/base/prefetch"
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/segment"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -44,6 +45,9 @@ type SavedSegment struct {
 	UntiedBounds blockfile.Block `json:"untied_bounds"`
 	IDKeys       blockfile.Block `json:"id_keys"`
 	Columns      []savedColumn   `json:"columns"`
+	// Words is present only with FuzzyFields.
+	FuzzyFields schema.FieldList `json:"fuzzy_fields,omitempty"`
+	Words       blockfile.Block  `json:"words,omitzero"`
 }
 
 type savedColumn struct {
@@ -103,14 +107,15 @@ func (c *Claim) releaseSegments(count int) {
 // Save writes and releases the segments. The best go first, because searches gain most from their compactions.
 func (c *Claim) Save(writer *blockfile.Writer) (saved []SavedSegment) {
 	slices.SortStableFunc(c.segments, func(a, b *Segment) int { return int(a.RankOffset) - int(b.RankOffset) })
+	words := newWordSaver(c.ranking.View().Vocabulary)
 	for len(c.segments) > 0 && writer.Pace() {
-		saved = append(saved, c.ranking.saveSegment(writer, c.segments[0]))
+		saved = append(saved, c.ranking.saveSegment(writer, c.segments[0], words))
 		c.releaseSegments(1)
 	}
 	return saved
 }
 
-func (r *Ranking) saveSegment(writer *blockfile.Writer, source *Segment) SavedSegment {
+func (r *Ranking) saveSegment(writer *blockfile.Writer, source *Segment, words *wordSaver) SavedSegment {
 	saved, current := SavedSegment{RankOffset: source.RankOffset, Weight: source.weight}, make(segment.RankSet, source.WordCount())
 	limits := offheap.NewBuffer[sumLimit](source.Len())
 	defer limits.Free()
@@ -141,6 +146,9 @@ func (r *Ranking) saveSegment(writer *blockfile.Writer, source *Segment) SavedSe
 		saved.Columns = append(saved.Columns, savedColumn{column.Width, saveColumn(writer, column.Hashes.Items, column.Width, current)})
 	}
 	saved.Saved = source.Segment.Save(writer, current)
+	if len(source.FuzzyFields) > 0 {
+		saved.FuzzyFields, saved.Words = source.FuzzyFields, words.saveWords(writer, source, current)
+	}
 	return saved
 }
 
@@ -168,7 +176,7 @@ func (r *Ranking) Load(reader *blockfile.Reader, saved []SavedSegment, emptySlot
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	slices.SortStableFunc(saved, func(a, b SavedSegment) int { return b.Length - a.Length }) // The small ones fill the processors' last gaps.
 	for index := range saved {
-		loaded := &Segment{RankOffset: saved[index].RankOffset, weight: max(saved[index].Weight, 1)}
+		loaded := &Segment{RankOffset: saved[index].RankOffset, weight: max(saved[index].Weight, 1), FuzzyFields: saved[index].FuzzyFields}
 		view.Segments = append(view.Segments, loaded)
 		group.Go(func() error {
 			var limits offheap.Buffer[sumLimit]
@@ -179,6 +187,10 @@ func (r *Ranking) Load(reader *blockfile.Reader, saved []SavedSegment, emptySlot
 			return r.placeEntries(loaded, limits.Items, ranked, emptySlot)
 		})
 	}
+	group.Go(func() (err error) {
+		view.Vocabulary, err = r.loadVocabulary(reader, saved)
+		return err
+	})
 	err := group.Wait()
 	view.SegmentsVersion++
 	r.view.Store(&view)

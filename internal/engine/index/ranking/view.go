@@ -9,6 +9,8 @@ import (
 	"github.com/feeddb/feeddb/internal/base/prefetch"
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/segment"
+	"github.com/feeddb/feeddb/internal/engine/index/vocabulary"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"golang.org/x/sys/cpu"
 )
 
@@ -16,9 +18,10 @@ import (
 // when it was published. It is valid within the epoch in which it was obtained.
 type View struct {
 	Segments        []*Segment
-	Memtables       []*Memtable // In ascending generation order. Only the last one receives entries.
-	Generation      Generation  // Of the last memtable.
-	SegmentsVersion uint64      // Rises whenever Segments changes.
+	Memtables       []*Memtable           // In ascending generation order. Only the last one receives entries.
+	Generation      Generation            // Of the last memtable.
+	SegmentsVersion uint64                // Rises whenever Segments changes.
+	Vocabulary      vocabulary.Vocabulary // Has every word of the FuzzyFields of Segments.
 }
 
 func (v *View) openMemtable() *Memtable { return v.Memtables[len(v.Memtables)-1] }
@@ -45,6 +48,7 @@ type Segment struct {
 	// score from that step on of an entry that was not sorted at the bound.
 	bounds, untiedBounds []float64
 	weight               int
+	FuzzyFields          schema.FieldList // Those of the collection when the segment was built.
 
 	_      cpu.CacheLinePad // Searches read the fields above and write those below.
 	isBusy bool             // A build uses it. Guarded by Ranking.mutex.

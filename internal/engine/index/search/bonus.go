@@ -8,6 +8,9 @@ func (s *searcher) computeBonus(row *scoredRow) (bonus float64) {
 	if s.similarity.hasTarget() {
 		bonus += s.computeSimilarityBonus(row)
 	}
+	if s.words.isActive() {
+		bonus += s.words.computeBonus()
+	}
 	return bonus
 }
 

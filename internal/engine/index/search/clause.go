@@ -9,7 +9,7 @@ import (
 )
 
 // clause is a set of ranks of one segment that contains every match:
-// a union of posting lists, or the complement of one.
+// a union of posting lists, the complement of one, or a quorum of other clauses.
 type clause struct {
 	lists      []segment.List
 	listMemory [1]segment.List // Holds lists while that is short.
@@ -24,10 +24,12 @@ type clause struct {
 	bitmap, storage []uint64
 	firstWord       int      // No cursor reads an earlier word of bitmap, so storage leaves them undefined.
 	union, scratch  []uint32 // Buffers of setTrimmedBuckets.
+	quorum
 }
 
 func (c *clause) reset(isNegated bool, timer *timer) {
-	*c = clause{timer: timer, lists: c.lists[:0], isNegated: isNegated, storage: c.storage[:0], union: c.union[:0], scratch: c.scratch}
+	emptyQuorum := quorum{members: c.members[:0], counts: c.counts}
+	*c = clause{quorum: emptyQuorum, timer: timer, lists: c.lists[:0], isNegated: isNegated, storage: c.storage[:0], union: c.union[:0], scratch: c.scratch}
 	if c.lists == nil {
 		c.lists = c.listMemory[:0]
 	}
@@ -56,7 +58,10 @@ func (c *clause) setTrimmedBuckets(buckets []segment.Bucket, minimum, maximum ui
 
 // finish is called once lists is complete. It returns a lower bound of the first rank.
 func (c *clause) finish(rankCount int) (head uint32) {
-	head = uint32(rankCount)
+	if len(c.members) > 0 {
+		return c.finishQuorum(rankCount)
+	}
+	head, c.count = uint32(rankCount), 0
 	for index := range c.lists {
 		c.count += int(c.lists[index].Count)
 		head = min(head, c.lists[index].Head)
@@ -105,6 +110,9 @@ func (c *clause) extendBitmap(end int) {
 // fillWords sets words to a part of the set's bitmap, from the index start on. It consumes the lists up to the end of that part,
 // and returns the estimated cost.
 func (c *clause) fillWords(words []uint64, start int) (nanoseconds int) {
+	if len(c.members) > 0 {
+		return c.fillQuorum(words, start)
+	}
 	clear(words)
 	nanoseconds = len(words)/elementsPerNanosecond + len(c.lists)*postingNanoseconds
 	for index := range c.lists {

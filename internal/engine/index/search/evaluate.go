@@ -108,8 +108,11 @@ func (s *searcher) passesChecks(row *scoredRow) bool {
 			}
 		}
 	}
-	if row.pending&checkText == 0 || len(s.text.Terms) == 0 {
+	if row.pending&checkText == 0 || !s.hasText() {
 		return true
+	}
+	if s.words.isActive() {
+		return s.matchesWords(record)
 	}
 	if row.Record.HasBlobs() {
 		return s.matchesLargeRecord(record, row.pending == allChecks)

@@ -170,6 +170,8 @@ func (s *searcher) traverseGroup() (isComplete bool) {
 			s.selectGroup(nil)
 			s.scanCounters()
 			return true
+		case s.isReplanDue():
+			s.replanWords()
 		case schedule.candidates.advance(s.candidateCount + s.skipper.skippedCount/skipsPerCandidate):
 			s.skipMoreTerms(true)
 		case schedule.nanoseconds.advance(s.timer.total):

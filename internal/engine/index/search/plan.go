@@ -34,6 +34,7 @@ type segmentPlan struct {
 	lostBoost   float64
 	lostRank    uint32
 	lookupCount int
+	words       *wordPlan // Nil unless the search has a query.TextMatch.
 }
 
 func (s *searcher) newPlan(target *ranking.Segment, firstRank uint32) *segmentPlan {
@@ -75,7 +76,7 @@ func (s *searcher) planClauses(plan *segmentPlan) bool {
 // addClause adds a clause whose lists are complete, and reports whether anything can still match.
 func (p *segmentPlan) addClause(added *clause) bool {
 	p.firstRank = max(p.firstRank, added.finish(int(p.rankCount)))
-	if len(added.lists) == 0 {
+	if len(added.lists) == 0 && len(added.members) == 0 {
 		return added.isNegated
 	}
 	added.firstWord = int(p.firstRank / 64)
@@ -119,7 +120,7 @@ func (s *searcher) planText(plan *segmentPlan) bool {
 		word.lists = append(word.lists, plan.segment.List(term))
 		plan.addClause(word)
 	}
-	return true
+	return !s.words.isActive() || s.planWords(plan)
 }
 
 func (s *searcher) planFilters(plan *segmentPlan, filters []condition) bool {

@@ -35,6 +35,7 @@ type searcher struct {
 	counters                  counterFilters // Of rowFilters.
 	exclusions                exclusionSet
 	text                      text.Query
+	words                     wordMatcher
 	requiredTerms             []uint64          // Dictionary keys that every match has.
 	signature                 ranking.Signature // Of requiredTerms.
 	memtableStart             ranking.Sequence  // The first memtable entry that the head does not cover.
@@ -160,6 +161,9 @@ func (s *searcher) hasPlanFields() bool {
 	}
 	hasFields = hasFields && !query.ContainsCondition(s.plan.Filters, func(filter *query.Condition) bool { return !isValid(filter) })
 	hasFields = hasFields && (s.plan.Caps.ValueHits == 0 || hasType(s.plan.Caps.ValueField, schema.TypeKeyword))
+	for _, id := range s.plan.TextMatch.FuzzyFields {
+		hasFields = hasFields && hasType(id, schema.TypeText)
+	}
 	for _, id := range s.plan.Projection.ValueFields {
 		hasFields = hasFields && hasType(id, schema.TypeKeyword)
 	}
@@ -179,7 +183,7 @@ func (s *searcher) prepareSearch(limit int) bool {
 	}
 	s.timer = timer{scope: s.scope}
 	s.prepareExclusions()
-	s.analyzer.ParseQuery(s.store.Secret, &s.text, s.plan.Text)
+	s.prepareText()
 	s.requiredTerms, s.usedRecordBytes = s.requiredTerms[:0], s.estimateUsedRecordBytes()
 	for _, term := range s.text.Terms {
 		s.requiredTerms = append(s.requiredTerms, entity.TermKey(entity.TextField, term))
@@ -209,7 +213,7 @@ func (s *searcher) estimateUsedRecordBytes() int {
 	isLong := func(id schema.FieldID) bool {
 		return s.layout.Fields[id].Type == schema.TypeText || s.layout.Fields[id].Type == schema.TypeJSON
 	}
-	if s.text.NeedsVerification() || slices.ContainsFunc(s.plan.Fields, isLong) {
+	if s.text.NeedsVerification() || s.words.isActive() || slices.ContainsFunc(s.plan.Fields, isLong) {
 		return entity.TypicalRecordBytes
 	}
 	return 32

@@ -64,10 +64,13 @@ func (s *searcher) searchAllSlots() {
 // searchMemtables runs after searchSegments, which relies on it for the entities whose entries
 // became outdated while it ran.
 func (s *searcher) searchMemtables() {
-	earlierCount, end := s.candidateCount, s.view.EndSequence()
+	earlierCount, earlierTime, end := s.candidateCount, s.timer.total, s.view.EndSequence()
 	for sequence, entry := range s.view.FindEntries(s.memtableStart, end, &s.signature, &s.entryIndexes) {
+		if entry.Bound+s.sources.maxBoost < s.top.threshold || (s.words.isActive() && !s.mayMatchEntry(sequence, entry.Bound)) {
+			continue
+		}
 		// A large entity is costly to evaluate, and can have thousands of entries.
-		if entry.Bound+s.sources.maxBoost >= s.top.threshold && !(entry.Record.IsLarge() && s.ranking.IsReplacedBefore(entry.Slot(), sequence, end)) {
+		if !entry.Record.IsLarge() || !s.ranking.IsReplacedBefore(entry.Slot(), sequence, end) {
 			s.addSlot(entry.Slot())
 			if s.timer.hasExpired {
 				break
@@ -76,7 +79,9 @@ func (s *searcher) searchMemtables() {
 	}
 	s.evaluateSlots()
 	count := s.candidateCount - earlierCount
-	if count > maxBatchLength {
+	if nanoseconds := s.timer.total - earlierTime; s.words.isActive() && nanoseconds > maxBatchLength*candidateNanoseconds {
+		s.ranking.AddMemtableCost(nanoseconds)
+	} else if count > maxBatchLength {
 		s.ranking.AddMemtableCost(count * candidateNanoseconds)
 	}
 	if s.head != nil && !s.hasLeftHead && end > s.memtableStart {

@@ -90,6 +90,10 @@ func (s *searcher) searchSegments() (isComplete bool) {
 			s.scanCounters()
 			return true
 		}
+		if s.isReplanDue() {
+			s.replanWords()
+			hasTask = s.hasTask()
+		}
 	}
 	return false
 }
@@ -98,14 +102,16 @@ func (s *searcher) searchSegments() (isComplete bool) {
 func (s *searcher) proposeRound(targetCount int) {
 	end := s.timer.total + maxRoundNanoseconds
 	for s.proposed.count() < targetCount && s.timer.total < end && s.hasTask() && !s.shouldScanCounters() {
-		s.runTask()
+		if s.runTask(); s.isReplanDue() {
+			return
+		}
 	}
 }
 
 // sizeRound returns the number of candidates to evaluate next, and the least number that a round proposes.
 // A match of a text can take thousands of postings to find, so such a round ends once the result may be full.
 func (s *searcher) sizeRound() (missingCount, minLength int) {
-	if len(s.text.Terms) > 0 {
+	if s.hasText() {
 		return max(s.top.limit-len(s.top.hits), 1), 1
 	}
 	return s.estimateMissingCount(), minRoundLength
@@ -121,6 +127,7 @@ func (s *searcher) estimateMissingCount() int {
 // beginTraversal queues the first tasks.
 func (s *searcher) beginTraversal() {
 	s.resetTraversal()
+	s.resetReplanTrigger()
 	s.reportsCosts = rand.IntN(costSampleInterval) == 0
 	if s.head != nil {
 		s.queueHead()
@@ -138,6 +145,7 @@ func (s *searcher) resetTraversal() {
 	s.clauses.reset()
 	s.cursors.reset()
 	s.sumScans.reset()
+	s.words.plans.reset()
 }
 
 // queueSegments queues each segment from its element of firstRanks, or from its start if that is nil.
@@ -232,7 +240,7 @@ func (s *searcher) advanceCursor(cursor *cursor) {
 	} else {
 		ranks, nanoseconds := cursor.readChunk(&s.scratch)
 		s.timer.chargeTime(nanoseconds)
-		s.proposeRanks(cursor, s.filterByCounters(cursor, ranks))
+		s.proposeRanks(cursor, s.filterByCounters(cursor, s.filterByQuality(cursor, ranks)))
 	}
 	if s.top.valueHits > 0 {
 		s.proposed.filterFrom(earlierCount, func(added []candidate) []candidate {

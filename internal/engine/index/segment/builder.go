@@ -22,6 +22,9 @@ const (
 
 // Builder builds a Segment from entities that are added in rank order.
 type Builder struct {
+	// UnsignedKeys holds keyword keys that get no bit in the signatures of postings, because so many entities have them that they would fill those.
+	UnsignedKeys map[uint64]struct{}
+
 	yielder  concurrency.Yielder
 	isSparse bool
 	// terms is a linear-probing table that is indexed by the top bits of a key.
@@ -187,7 +190,7 @@ func (b *Builder) Discard() {
 func (b *Builder) Finish() Segment {
 	b.storePendingKeys()
 	segment := Segment{length: int(b.rankCount), isSparse: b.isSparse}
-	segment.invertOccurrences(b.sortTerms(), b.isWord, b.chunks, &b.yielder)
+	segment.invertOccurrences(b.sortTerms(), b.isWord, b.UnsignedKeys, b.chunks, &b.yielder)
 	b.terms.Free()
 	for index := range b.columns {
 		segment.ranges = append(segment.ranges, buildRangeIndex(b.columns[index].Items[:b.rankCount], &b.yielder))

@@ -55,7 +55,7 @@ type signedTerm uint64
 func (t signedTerm) count() uint32 { return uint32(t >> 32) }
 
 // invertOccurrences fills the dictionary and the lists, and frees chunks. terms is in descending key order.
-func (s *Segment) invertOccurrences(terms []builderTerm, isWord []bool, chunks []offheap.Buffer[uint32], yielder *concurrency.Yielder) {
+func (s *Segment) invertOccurrences(terms []builderTerm, isWord []bool, unsignedKeys map[uint64]struct{}, chunks []offheap.Buffer[uint32], yielder *concurrency.Yielder) {
 	cursors := offheap.NewBuffer[uint32](1 + len(terms))
 	defer cursors.Free()
 	for _, chunk := range chunks {
@@ -73,7 +73,7 @@ func (s *Segment) invertOccurrences(terms []builderTerm, isWord []bool, chunks [
 	} else {
 		clear(isWord)
 	}
-	v.allocateLists(terms, isWord)
+	v.allocateLists(terms, isWord, unsignedKeys)
 	v.assignCursors(terms)
 	rank := uint32(0)
 	for index := range chunks {
@@ -126,7 +126,7 @@ func (v *inverter) suitsTextSignatures(isWord []bool) bool {
 const maxSparseTerms = 1 << 17
 
 // allocateLists sizes the dictionary and the lists. cursors holds the number of ranks of each term.
-func (v *inverter) allocateLists(terms []builderTerm, isWord []bool) {
+func (v *inverter) allocateLists(terms []builderTerm, isWord []bool, unsignedKeys map[uint64]struct{}) {
 	v.homeCount = uint64(1 + len(terms) + max(len(terms)/4, min(len(terms), maxSparseTerms)))
 	end, postingCount := uint64(0), 1
 	for _, term := range terms {
@@ -134,7 +134,9 @@ func (v *inverter) allocateLists(terms []builderTerm, isWord []bool) {
 		switch count := v.cursors[term.ordinal]; {
 		case count == 1:
 		case v.isDense(count):
-			postingCount, v.denseTerms = postingCount+bitmapHeaderWords, append(v.denseTerms, denseTerm{count: int(count), isWord: isWord[term.ordinal]})
+			_, isUnsigned := unsignedKeys[term.key]
+			postingCount += bitmapHeaderWords
+			v.denseTerms = append(v.denseTerms, denseTerm{count: int(count), isWord: isWord[term.ordinal], isUnsigned: isUnsigned})
 		case count >= minSignedPostings && isWord[term.ordinal]:
 			postingCount += 1 + 2*int(count)
 			v.signedTerms.Items[term.ordinal] = signedTerm(count)<<32 | signedTerm(computeSparseTextBits(term.key))

@@ -33,8 +33,9 @@ func computeSparseTextBits(key uint64) uint32 {
 
 // denseTerm is a term whose list is a bitmap.
 type denseTerm struct {
-	count  int
-	isWord bool // It belongs in text signatures.
+	count      int
+	isWord     bool // It belongs in text signatures.
+	isUnsigned bool // It belongs in no signature.
 	// At most one bit is set in both together.
 	postingBits, textBits uint32
 }
@@ -43,7 +44,7 @@ type denseTerm struct {
 func assignDenseBits(terms []denseTerm, rankCount int) {
 	var selective []*denseTerm
 	for index := range terms {
-		if terms[index].count < rankCount*3/4 {
+		if terms[index].count < rankCount*3/4 && !terms[index].isUnsigned {
 			selective = append(selective, &terms[index])
 		}
 	}

@@ -78,6 +78,17 @@ func (s *Segment) Save(writer *blockfile.Writer, kept RankSet) Saved {
 	return saved
 }
 
+// HasKeptPosting reports whether the list of a nonzero key has a rank of kept.
+func (s *Segment) HasKeptPosting(key uint64, kept RankSet) bool {
+	term := s.FindTerm(key)
+	if term == nil {
+		return false
+	}
+	list := s.List(term)
+	_, isFound := list.findKeptHead(kept)
+	return isFound
+}
+
 // findKeptHead returns the first posting of a list that is in kept.
 func (l *List) findKeptHead(kept RankSet) (posting uint32, isFound bool) {
 	for index, word := range l.Bitmap {

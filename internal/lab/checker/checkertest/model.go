@@ -118,10 +118,10 @@ func (m *Model) matchesQuery(query *workload.Query, index uint32, stored *item) 
 	if !matches || stored.deleted || query.HasViewer && m.excluded[[2]uint32{query.Viewer, index}] {
 		return false
 	}
-	return !slices.ContainsFunc(query.Words.Values(), func(word uint32) bool {
-		caption := m.workload.Caption(index, stored.revision)
-		return !caption.Contains(word)
-	})
+	if query.Kind == workload.QuerySearch {
+		_, matches = query.ComputeTextBonus(new(m.workload.Caption(index, stored.revision)))
+	}
+	return matches
 }
 
 func (m *Model) buildHit(query *workload.Query, index uint32, stored *item) checker.Hit {
@@ -138,6 +138,8 @@ func (m *Model) buildHit(query *workload.Query, index uint32, stored *item) chec
 	case workload.QuerySearch:
 		caption := m.workload.Caption(index, stored.revision)
 		hit.Caption = workload.AppendCaption(nil, stored.Language, caption.Values())
+		bonus, _ := query.ComputeTextBonus(&caption)
+		hit.Score += bonus
 	case workload.QueryFeed:
 		boost, topics := float64(workload.CatchAllBoost-query.CatchAllPenalty), m.workload.Topics(index, stored.revision)
 		for position, topic := range query.Topics.Values() {

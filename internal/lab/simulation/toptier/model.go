@@ -109,8 +109,7 @@ func (r *request) isExcluded(id string, state entityState) bool {
 	isListed := r.plan.ExcludedIDs.Contains(idKey) ||
 		slices.ContainsFunc(r.plan.ExcludedLists, func(index int) bool { return r.getList(index).Contains(idKey) })
 	return isListed ||
-		slices.ContainsFunc(r.plan.Filters, func(filter query.Condition) bool { return !r.matchesCondition(filter, state) }) ||
-		!state.containsText(r.plan.Text)
+		slices.ContainsFunc(r.plan.Filters, func(filter query.Condition) bool { return !r.matchesCondition(filter, state) })
 }
 
 // page is the answer to a request.
@@ -138,7 +137,11 @@ func (p *page) renderExpected(key entityKey, state entityState) string {
 		return ""
 	}
 	source, boost := p.findSource(state)
-	hit, after := query.Hit{ID: []byte(key.id), Score: p.computeBaseScore(state) + boost}, p.plan.PageAfter
+	textBonus, matchesText := p.matchText(state)
+	if !matchesText {
+		return ""
+	}
+	hit, after := query.Hit{ID: []byte(key.id), Score: p.computeBaseScore(state) + boost + textBonus}, p.plan.PageAfter
 	followsPage := len(p.hits) >= p.limit && p.hits[p.limit-1].Compare(&hit) < 0
 	precedesPage := after != nil && hit.Compare(&query.Hit{Score: after.Score, ID: after.ID}) <= 0
 	isOutsidePage := math.IsInf(boost, -1) || followsPage ||

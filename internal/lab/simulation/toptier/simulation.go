@@ -28,6 +28,8 @@ const (
 	firstBatchedSeed = 1 << 32
 	// From firstWeightedSeed to firstBatchedSeed, some queries have weighted sources.
 	firstWeightedSeed = 1 << 31
+	// From firstTextMatchSeed to twice that, some have a text_match.
+	firstTextMatchSeed = 1 << 29
 )
 
 var startTime = time.Unix(1e9, 0)
@@ -79,6 +81,9 @@ func Run(seed uint64) (result Result, err error) {
 	s.startWorkload()
 	if seed >= firstWeightedSeed && !s.isBatched {
 		s.repeatAction(30*time.Millisecond*s.timeScale, s.startWeightedQuery)
+	}
+	if firstTextMatchSeed <= seed && seed < 2*firstTextMatchSeed {
+		s.repeatAction(30*time.Millisecond*s.timeScale, s.startTextMatchQuery)
 	}
 	if !s.drawOneIn(5) {
 		s.repeatAction(2*time.Second*s.timeScale, s.injectFault)

@@ -63,10 +63,19 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedsWithWeightedSources(t *testing.T) {
+	runSeedRange(t, firstWeightedSeed, "proven weighted answer", "weighted answer with missing shards", "stale weighted answer")
+}
+
+func TestSeedsWithTextMatches(t *testing.T) {
+	runSeedRange(t, firstTextMatchSeed, "proven answer with a text match")
+}
+
+// runSeedRange runs a fifth of the usual number of seeds, from rangeStart on, and expects each of eventKinds in one of them.
+func runSeedRange(t *testing.T, rangeStart uint64, eventKinds ...string) {
 	t.Parallel()
 	counts := map[string]int{}
 	for seed := range *seedCount / 5 {
-		result, err := Run(firstWeightedSeed + *firstSeed + seed)
+		result, err := Run(rangeStart + *firstSeed + seed)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -74,7 +83,7 @@ func TestSeedsWithWeightedSources(t *testing.T) {
 			counts[kind] += count
 		}
 	}
-	for _, kind := range []string{"proven weighted answer", "weighted answer with missing shards", "stale weighted answer"} {
+	for _, kind := range eventKinds {
 		if counts[kind] == 0 {
 			t.Errorf("no seed had the event %q", kind)
 		}

@@ -19,10 +19,11 @@ func (r *read) findSource(target *entity) (best api.Source, score float64) {
 			best, hasMatch = source, true
 		}
 	}
+	bonus, _ := r.matchText(target)
 	if r.request.BoostMode == api.BoostModeSum {
-		return best, computeScore(1, target.serial) + sum
+		return best, computeScore(1, target.serial) + sum + bonus
 	}
-	return best, computeScore(1, target.serial) + best.Boost
+	return best, computeScore(1, target.serial) + best.Boost + bonus
 }
 
 // isBeyondPage reports whether the hits that precede target have reached the limit, or one of its caps.

@@ -53,6 +53,9 @@ func (a *auditor) checkRead(event *history.Event) {
 	a.report.ReadsWithStale += min(1, len(r.StaleShards))
 	a.countTopTierUse(r)
 	candidates := a.listCandidates(r)
+	if r.request.TextMatch != nil {
+		candidates = slices.DeleteFunc(slices.Clone(candidates), r.lacksText)
+	}
 	if r.request.Count {
 		a.checkCount(r, candidates)
 	}

@@ -125,7 +125,7 @@ func (p *entityPool) newAssignment(number, digit int) api.Op {
 		Set:       map[string]any{history.FieldGroup: formatGroup(number), history.FieldSerial: number, history.FieldRegister: "v" + strconv.Itoa(digit)},
 	}
 	p.addRankingIncrements(&op, number, digit)
-	op.Set[history.FieldLabel] = history.FormatLabel(int64(number))
+	op.Set[history.FieldLabel], op.Set[history.FieldTitle] = history.FormatLabel(int64(number)), history.FormatTitle(int64(number))
 	if digit == 0 {
 		op.Set[history.FieldPadding] = padding
 	}

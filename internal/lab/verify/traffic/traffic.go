@@ -64,6 +64,7 @@ func NewClients(ctx context.Context, connection *Connection, recorder *history.R
 			history.FieldRecent: {Type: "set", TTL: history.RecentTTL.String()}},
 		RankProfiles: newRankProfiles(1), DefaultRankProfile: history.ProfileTop,
 	}
+	definition.Fields[history.FieldTitle] = api.Field{Type: "text", Fuzzy: true}
 	c.entities.addRanking(definition)
 	for _, target := range connection.routers {
 		err := PollUntilSuccess(ctx, requestTimeout, func() error { return c.putSchema(ctx, target, collection, "", definition) })
@@ -112,6 +113,7 @@ func (c *Clients) Start(ctx context.Context) (stop func()) {
 	startClients(1, weightsInterval, c.writeWeights)
 	startClients(1, 3*readInterval, c.exerciseWeights)
 	startClients(1, 3*readInterval, c.countEntities)
+	startClients(1, 3*readInterval, c.searchTitles)
 	return func() {
 		cancel()
 		clients.Wait()

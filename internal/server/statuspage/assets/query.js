@@ -8,9 +8,12 @@ import { parseJSON } from "./json.js";
 const collection = getElement("#collection", HTMLSelectElement);
 const profile = getElement("#profile", HTMLSelectElement);
 const text = getElement("#text", HTMLInputElement);
+const matching = getElement("#matching", HTMLSelectElement);
+const minWords = getElement("#min-words", HTMLInputElement);
+const textWeight = getElement("#text-weight", HTMLInputElement);
 const request = getElement("#request", HTMLTextAreaElement);
 
-/** @type {Record<string, string | undefined>} Changes of fields that wait until the request is valid JSON. */
+/** @type {Record<string, unknown>} Changes of fields that wait until the request is valid JSON. */
 let pendingChanges = {};
 let needsProfile = false; // Set from the choice of a collection until its schema arrives.
 let isLoadingProfiles = false;
@@ -20,6 +23,7 @@ export function bindQueryForm() {
   collection.addEventListener("change", selectCollection);
   profile.addEventListener("change", () => updateRequest({ rank_profile: profile.value || undefined }));
   text.addEventListener("input", () => updateRequest({ text: text.value.trim() || undefined }));
+  for (const field of [matching, minWords, textWeight]) field.addEventListener("input", () => updateRequest({ text_match: readTextMatch() }));
   request.addEventListener("change", () => updateRequest({}));
   getElement("#query-form", HTMLFormElement).addEventListener("submit", (event) => {
     event.preventDefault();
@@ -83,7 +87,7 @@ function parseRequest() {
   }
 }
 
-/** @param {Record<string, string | undefined>} changes undefined removes a key. */
+/** @param {Record<string, unknown>} changes undefined removes a key. */
 function updateRequest(changes) {
   Object.assign(pendingChanges, changes);
   const edited = request.value.trim() === "" ? {} : parseRequest();
@@ -95,4 +99,22 @@ function updateRequest(changes) {
   pendingChanges = {};
   [collection.value, profile.value] = [updated.collection, updated.rank_profile ?? ""];
   if (text.value.trim() !== (updated.text ?? "")) text.value = updated.text ?? "";
+  if (JSON.stringify(updated.text_match) !== JSON.stringify(readTextMatch())) showTextMatch(updated.text_match ?? {});
+}
+
+// Returns undefined if every field has its default.
+function readTextMatch() {
+  const match = {
+    prefix: matching.value.includes("prefix") || undefined,
+    typos: matching.value.includes("typos") || undefined,
+    min_words: minWords.value === "" ? undefined : minWords.valueAsNumber,
+    weight: textWeight.value === "" ? undefined : textWeight.valueAsNumber,
+  };
+  return Object.values(match).some((value) => value !== undefined) ? match : undefined;
+}
+
+/** @param {Record<string, unknown>} match */
+function showTextMatch(match) {
+  matching.value = ["prefix", "typos"].filter((key) => match[key] === true).join(" ");
+  [minWords.value, textWeight.value] = [String(match.min_words ?? ""), String(match.weight ?? "")];
 }

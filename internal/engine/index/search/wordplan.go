@@ -1,0 +1,195 @@
+package search
+
+import (
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/engine/index/segment"
+	"github.com/feeddb/feeddb/internal/engine/text"
+)
+
+// wordPlan is the part of a segmentPlan for a query.TextMatch.
+type wordPlan struct {
+	limits     qualityLimits // For which the plan was made.
+	isIndexed  bool          // The segment has the terms and the vocabulary of the query's fuzzy fields.
+	hasLengths bool          // It has the terms of entity.LengthKey.
+	words      []wordLists   // Of the words that any rank matches, except those that searcher.text requires.
+	// sureCount is the number of the other words that every rank of the plan may match.
+	sureCount int
+	// minPenalty is the lowest sum of penalties of a rank that matches all words.
+	minPenalty  int
+	lengthLists [len(entity.LengthClasses)]*clause // Filled on demand.
+}
+
+// wordLists holds, for each way in which a word can match, the ranks for which it may do so in this or a better way. An empty clause is nil.
+type wordLists struct{ exact, prefix, all *clause }
+
+// findMinPenalty returns the lowest penalty that the word has for any rank.
+func (w *wordLists) findMinPenalty() text.Penalty {
+	switch {
+	case w.exact != nil:
+		return text.PenaltyExact
+	case w.prefix != nil:
+		return text.PenaltyPrefix
+	}
+	return text.PenaltyOneEdit
+}
+
+// planWords follows the clauses of the required terms. It adds those of the other words, and reports whether anything can still match.
+func (s *searcher) planWords(plan *segmentPlan) bool {
+	m, words := &s.words, s.words.plans.allocate()
+	minQuality := s.computeMinQuality(plan.segment.Bound(plan.firstRank) + s.sources.maxBoost)
+	*words = wordPlan{
+		limits: m.findLimits(minQuality, 0), words: words.words[:0],
+		isIndexed: plan.segment.FuzzyFields.ContainsAll(m.FuzzyFields), hasLengths: len(plan.segment.FuzzyFields) > 0,
+	}
+	plan.words = words
+	spareCount := len(m.Words) - words.limits.minMatches
+	for index := 0; index < len(m.Words) && spareCount >= 0; index++ {
+		if word := &m.Words[index]; m.RequiresExactly(word) || (word.IsFuzzy() && !words.isIndexed) {
+			words.sureCount++
+		} else if lists := s.findWordLists(plan, index); lists.all != nil {
+			words.words, words.minPenalty = append(words.words, lists), words.minPenalty+int(lists.findMinPenalty())
+		} else {
+			spareCount--
+		}
+	}
+	if !s.areListsExact(words) {
+		plan.pending |= checkText
+	}
+	return spareCount >= 0 && !s.timer.hasExpired && s.planLengths(plan, minQuality) && s.addWordClauses(plan, len(words.words)-spareCount)
+}
+
+// areListsExact reports whether the clauses of a plan prove a match, so that the search need not read any text.
+func (s *searcher) areListsExact(plan *wordPlan) bool {
+	m := &s.words
+	for index := range m.Words {
+		word := &m.Words[index]
+		if len(word.Terms) > 1 || word.NeedsVerification() || m.expansions[index].prefixKind == prefixCut {
+			return false
+		}
+		if word.IsFuzzy() && !(plan.isIndexed && m.hasOnlyFuzzyFields) {
+			return false
+		}
+	}
+	return m.Weight == 0
+}
+
+// findWordLists leaves out the ways of matching whose penalties exceed the plan's limits.
+func (s *searcher) findWordLists(plan *segmentPlan, index int) (lists wordLists) {
+	word, maxPenalty := &s.words.Words[index], plan.words.limits.maxPenalty
+	if list, isFound := s.findRarestList(plan, word.Terms); isFound {
+		lists.exact = s.newClause(false)
+		lists.exact.lists = append(lists.exact.lists, list)
+	}
+	lists.prefix = lists.exact
+	if word.IsPrefix && maxPenalty >= text.PenaltyPrefix {
+		expanded, base := s.expandPrefix(index), lists.exact
+		if s.words.hasOnlyFuzzyFields && len(word.Terms) == 1 {
+			base = nil // The word is a prefix of itself.
+		}
+		lists.prefix = s.uniteLists(plan, base, expanded.prefixKeys)
+	}
+	lists.all = lists.prefix
+	if word.MaxEdits > 0 && maxPenalty >= text.PenaltyOneEdit {
+		lists.all = s.uniteLists(plan, lists.prefix, s.expandTypos(index))
+	}
+	for _, added := range [...]*clause{lists.exact, lists.prefix, lists.all} {
+		if added != nil {
+			added.firstWord = int(plan.firstRank / 64)
+			added.finish(int(plan.rankCount))
+		}
+	}
+	return lists
+}
+
+// findRarestList returns the shortest list of terms, or false if the segment lacks one of them.
+func (s *searcher) findRarestList(plan *segmentPlan, terms []uint64) (_ segment.List, isFound bool) {
+	var rarest *segment.Term
+	plan.lookupCount += len(terms)
+	s.timer.chargeTime(len(terms) * cursorNanoseconds)
+	for _, term := range terms {
+		found := plan.segment.FindTerm(entity.TermKey(entity.TextField, term))
+		if found == nil {
+			return segment.List{}, false
+		}
+		if rarest == nil || plan.segment.CountRanks(found) < plan.segment.CountRanks(rarest) {
+			rarest = found
+		}
+	}
+	return plan.segment.List(rarest), true
+}
+
+// uniteLists returns a clause with the lists of base, which may be nil, and those of keys. It returns base if the segment has none of keys.
+func (s *searcher) uniteLists(plan *segmentPlan, base *clause, keys []uint64) *clause {
+	target := plan.segment
+	s.terms, plan.lookupCount = s.terms[:0], plan.lookupCount+len(keys)
+	for batch := range slices.Chunk(keys, maxBatchLength) {
+		for _, key := range batch {
+			target.PrefetchTerm(key)
+		}
+		for _, key := range batch {
+			if term := target.FindTerm(key); term != nil {
+				target.PrefetchList(term)
+				s.terms = append(s.terms, term)
+			}
+		}
+		s.timer.chargeTime(len(batch) * 2 * lookupNanoseconds)
+	}
+	if len(s.terms) == 0 {
+		return base
+	}
+	union := s.newClause(false)
+	if base != nil {
+		union.lists = append(union.lists, base.lists...)
+	}
+	for _, term := range s.terms {
+		union.lists = append(union.lists, target.List(term))
+	}
+	return union
+}
+
+// planLengths adds the clause of the texts that are short enough for minQuality, and reports whether anything can still match.
+func (s *searcher) planLengths(plan *segmentPlan, minQuality float64) bool {
+	m, words := &s.words, plan.words
+	if words.limits.minMatches < len(m.Words) {
+		return true
+	}
+	if m.Quality(len(m.Words), words.minPenalty, 1) < minQuality {
+		return false
+	}
+	words.limits = m.findLimits(minQuality, words.minPenalty)
+	if !words.hasLengths || words.limits.lengthClass == anyLength {
+		return true
+	}
+	short := s.findLengthList(plan, words.limits.lengthClass)
+	return short != nil && plan.addClause(short)
+}
+
+// findLengthList returns the ranks with a text of a class of entity.LengthClasses or shorter, or nil if there are none.
+func (s *searcher) findLengthList(plan *segmentPlan, class int) *clause {
+	known := &plan.words.lengthLists[class]
+	if *known == nil {
+		if *known = s.uniteLists(plan, nil, []uint64{entity.LengthKey(class)}); *known != nil {
+			(*known).finish(int(plan.rankCount))
+		}
+	}
+	return *known
+}
+
+// addWordClauses requires minCount of the plan's words, and reports whether anything can still match.
+func (s *searcher) addWordClauses(plan *segmentPlan, minCount int) bool {
+	words := plan.words.words
+	switch {
+	case minCount <= 0:
+		return true
+	case minCount == len(words):
+		return !slices.ContainsFunc(words, func(lists wordLists) bool { return !plan.addClause(lists.all) })
+	}
+	quorum := s.newClause(false)
+	for _, lists := range words {
+		quorum.members = append(quorum.members, lists.all)
+	}
+	quorum.minMembers = minCount
+	return plan.addClause(quorum)
+}

@@ -1,0 +1,120 @@
+package text
+
+import (
+	"bytes"
+	"math"
+	"math/bits"
+	"unicode/utf8"
+)
+
+// isWithinEdits reports whether at most maxEdits insertions, deletions, substitutions and swaps of two neighbours
+// turn left into right, if no character is edited twice. Both are valid UTF-8.
+//
+// It tries each edit at the first difference. For two edits that is at most 21 comparisons, most of one character,
+// and it allocates nothing. The libraries fill a matrix.
+func isWithinEdits(left, right []byte, maxEdits int) bool {
+	if maxEdits == 0 {
+		return bytes.Equal(left, right)
+	}
+	start := 0
+	for start < min(len(left), len(right)) && left[start] == right[start] {
+		start++
+	}
+	if start == min(len(left), len(right)) {
+		return utf8.RuneCount(left[start:])+utf8.RuneCount(right[start:]) <= maxEdits
+	}
+	for !utf8.RuneStart(left[start]) {
+		start--
+	}
+	left, right, maxEdits = left[start:], right[start:], maxEdits-1
+	leftFirst, leftRest := cutCharacter(left)
+	rightFirst, rightRest := cutCharacter(right)
+	if isWithinEdits(leftRest, rightRest, maxEdits) || isWithinEdits(leftRest, right, maxEdits) || isWithinEdits(left, rightRest, maxEdits) {
+		return true
+	}
+	leftSecond, leftRest := cutCharacter(leftRest)
+	rightSecond, rightRest := cutCharacter(rightRest)
+	return leftFirst == rightSecond && leftSecond == rightFirst && isWithinEdits(leftRest, rightRest, maxEdits)
+}
+
+// cutCharacter returns utf8.RuneError for an empty spelling. Normalized text never has that character.
+func cutCharacter(spelling []byte) (first rune, rest []byte) {
+	first, size := utf8.DecodeRune(spelling)
+	return first, spelling[size:]
+}
+
+// Sketch summarizes a spelling, so that a few instructions reject most that a word does not match. Its low bytes
+// are nonzero hashes of the first SketchCharacters characters, and its top byte is the number of characters, up to 255.
+type Sketch uint64
+
+// SketchCharacters is the number of characters that a Sketch covers.
+const SketchCharacters = 7
+
+// NewSketch returns the sketch of a spelling.
+func NewSketch(spelling []byte) (sketch Sketch) {
+	count := 0
+	for _, character := range string(spelling) {
+		if character >= utf8.RuneSelf {
+			character = (character + character>>7) | utf8.RuneSelf
+		}
+		if count < SketchCharacters {
+			sketch |= Sketch(byte(character)) << (8 * count)
+		}
+		count++
+	}
+	return sketch | Sketch(min(count, math.MaxUint8))<<(8*SketchCharacters)
+}
+
+// Len returns the number of characters, up to 255.
+func (s Sketch) Len() int { return int(s >> (8 * SketchCharacters)) }
+
+// FirstCharacters returns the hashes of the first count characters, the first in the lowest byte.
+func (s Sketch) FirstCharacters(count int) uint64 {
+	return uint64(s) & (1<<(8*min(count, SketchCharacters)) - 1)
+}
+
+// MayMatchAny reports false only if the word matches the spelling of none of forms as a prefix or with typos.
+func (w *Word) MayMatchAny(forms []Sketch) bool {
+	length := w.Sketch.Len()
+	for _, form := range forms {
+		isCompletion := w.IsPrefix && form.FirstCharacters(length) == w.Sketch.FirstCharacters(length)
+		if isCompletion || (w.MaxEdits > 0 && w.MayMatchWithTypos(form)) {
+			return true
+		}
+	}
+	return false
+}
+
+// MayMatchWithTypos relies on each edit removing at most one character of the word, and moving the others by at most one position.
+func (w *Word) MayMatchWithTypos(form Sketch) bool {
+	length := w.Sketch.Len()
+	if max(length-form.Len(), form.Len()-length) > w.MaxEdits {
+		return false
+	}
+	if form.Len() > SketchCharacters {
+		length = min(length, SketchCharacters-w.MaxEdits) // A later character may have moved beyond the sketch.
+	}
+	own, other := w.Sketch.FirstCharacters(length), form.FirstCharacters(SketchCharacters)
+	removed := markNonzeroBytes(own) & markNonzeroBytes(own^other)
+	for shift := 8; shift <= 8*w.MaxEdits; shift += 8 {
+		removed &= markNonzeroBytes(own^other<<shift) & markNonzeroBytes(own^other>>shift)
+	}
+	return bits.OnesCount64(removed) <= w.MaxEdits
+}
+
+// markNonzeroBytes returns the top bit of each byte of word that is not 0.
+func markNonzeroBytes(word uint64) uint64 {
+	const lowBits = 0x7f * eachByte
+	return (word&lowBits + lowBits | word) &^ lowBits
+}
+
+// MayBeTypoTarget reports false only if no word matches spelling with typos.
+func MayBeTypoTarget(spelling []byte) bool {
+	digitCount := 0
+	for _, current := range spelling {
+		if isDigit(current) {
+			digitCount++ // A word with typos has no digit, so each takes an edit.
+		}
+	}
+	return !isTag(spelling) && digitCount <= 2 && utf8.RuneCount(spelling) >= minOneEditLetters-1
+}
