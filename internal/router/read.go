@@ -104,6 +104,7 @@ func (r *Router) BeginQuery(query *request.Query, caller Caller) *Answer {
 	if len(query.Viewer.ID) > 0 {
 		read.HasViewer, read.ViewerRequired, read.ViewerShard = true, query.ViewerRequired, shard.ForEntity(query.Viewer.ID, read.ShardCount)
 		read.Shards.Add(read.ViewerShard)
+		read.HasViewerCopy = r.Meta.Current().Catalog.HasViewerCopy(query.Viewer.Collection)
 	}
 	answer := answers.Get().(*Answer)
 	answer.router, answer.mailbox.task, answer.query = r, caller.Task, query

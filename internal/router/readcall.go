@@ -85,6 +85,9 @@ func (a *Answer) encodeCall(call *routing.Call, roundIndex int, timeLeft time.Du
 		a.entity.TimeLeft = timeLeft
 		a.encoded = a.entity.AppendTo(a.encoded[:0])
 		return storageapi.MethodEntity
+	case call.IsCopyLookup:
+		a.encodeQuery(call, nil, timeLeft)
+		return storageapi.MethodCopyLookup
 	case call.Peer.IsRelay:
 		a.encodeQuery(call, a.lists.getLists(roundIndex), call.RelayTimeout)
 		return storageapi.MethodRelay

@@ -87,7 +87,9 @@ func (r *Router) sendFrame(frame *routing.WriteFrame) {
 	if cap(body) > maxRetainedFrameBytes {
 		frame.Body = nil
 	}
-	if frame.IsFence {
+	if frame.IsCopyFence {
+		method = storageapi.MethodCopyFence
+	} else if frame.IsFence {
 		method = storageapi.MethodFence
 	} else if !r.acceptsWriteFrames() { // It was false when the frame was built too, so the frame has one request.
 		method, body = storageapi.MethodWrite, body[storageapi.WriteFrameHeaderSize:]

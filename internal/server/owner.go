@@ -21,6 +21,8 @@ const (
 	logDirectoryName    = "log"
 	storeDirectoryName  = "store"
 	readerDirectoryName = "reader"
+	// viewerCopyDirectoryName has no owner. The node deletes a copy of another cluster, and drops the shards of another node.
+	viewerCopyDirectoryName = "viewers"
 )
 
 // ownedDirectoryNames lists the parts of a data directory that record their meta.Owner. Each may be a volume of its own.

@@ -68,7 +68,7 @@ func (n *node) startStorage(ctx context.Context) error {
 		ShardCount: len(state.Map.Shards), MemoryLimitBytes: n.readMemory().Limit, Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
 	}
 	if replicas, isStorageNode := storage.(*storagenode.Node); isStorageNode {
-		options.ReadClock = replicas.ReadClock
+		options.ReadClock, options.ViewerCopy = replicas.ReadClock, n.viewerCopy
 	}
 	reads := readservice.Start(options)
 	n.addCloser(func() error {
@@ -102,15 +102,16 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 		return follower.Open(follower.Options{Self: self.ID, Transport: n.transport, Meta: cache, StoreOptions: storeOptions, Logger: n.logger})
 	}
 	tiers := readservice.NewTierService(n.storageLoop, len(cache.Current().Map.Shards), processStart)
-	outbox := follower.NewOutbox(self.ID, cache, tiers.NewReaderLease)
+	outbox := follower.NewSource(self.ID, cache, tiers.NewReaderLease, storeOptions.MemoryLimitBytes)
+	n.startViewerCopy()
 	storeOptions.BeforeApply, storeOptions.BeforeApplyPack = outbox.Append, outbox.AppendPack
 	holdReply := func(collections schema.CollectionSet, appliedAt time.Time, send func()) {
-		outbox.ConfirmIdleReaders()
+		outbox.HastenDelivery(collections)
 		tiers.HoldReply(collections, appliedAt, send)
 	}
 	storage, err := storagenode.Open(storagenode.Options{
 		Self: self, Directory: n.config.DataDirectory, FS: n.faults.WrapFS(wal.WithAsyncWrites(vfs.Default)),
-		Transport: n.transport, Loop: n.storageLoop, Meta: cache, StoreOptions: storeOptions, BeforeWriteReply: holdReply,
+		Transport: n.transport, Loop: n.storageLoop, Meta: cache, StoreOptions: storeOptions, BeforeWriteReply: holdReply, CheckViewerCopy: outbox.CheckViewerCopy,
 		ReadMemory: n.readMemory, DiskLimitBytes: n.config.DiskLimitMiB << 20,
 		RetryWindow: n.config.RetryWindow, Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
 	})
@@ -121,6 +122,20 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 		n.httpServer.AddRoutes(backup.NewService(ctx, storage, n.meta).ListRoutes()...)
 	}
 	return storage, err
+}
+
+// startViewerCopy precedes the loading of the node's own shards, during which it catches up and answers fences.
+func (n *node) startViewerCopy() {
+	options := follower.Options{
+		Self: n.config.Self.ID, Transport: n.transport, Meta: n.meta.Cache(), Logger: n.logger,
+		StoreOptions: store.Options{Directory: filepath.Join(n.config.DataDirectory, viewerCopyDirectoryName), MemoryLimitBytes: n.readMemory().Limit},
+	}
+	hasCapacity := func() bool {
+		storage := n.replica.Load()
+		return storage == nil || !(*storage).Progress().LacksCapacity
+	}
+	n.viewerCopy = follower.StartViewerCopy(options, hasCapacity, n.registry)
+	n.addCloser(n.viewerCopy.Close)
 }
 
 func (n *node) startMembership(ctx context.Context) error {
@@ -135,6 +150,9 @@ func (n *node) startMembership(ctx context.Context) error {
 	}
 	if storage := n.replica.Load(); storage != nil {
 		options.Storage = *storage
+	}
+	if n.viewerCopy != nil {
+		options.ListUnservedCopies = n.viewerCopy.ListUnservedShards
 	}
 	if n.router != nil {
 		options.ListAvoidedNodes = n.router.ListAvoidedNodes

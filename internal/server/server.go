@@ -29,6 +29,7 @@ import (
 	"github.com/feeddb/feeddb/internal/server/httpapi"
 	"github.com/feeddb/feeddb/internal/server/security"
 	"github.com/feeddb/feeddb/internal/storagenode"
+	"github.com/feeddb/feeddb/internal/storagenode/follower"
 	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -58,6 +59,7 @@ type node struct {
 	meta        *meta.Service
 	router      *router.Router              // Nil without the router role.
 	replica     atomic.Pointer[shardHolder] // Nil until a storage or reader node has opened its data.
+	viewerCopy  *follower.ViewerCopy        // Nil without the storage role.
 }
 
 // Run runs a node until ctx is done or the node fails. It serves extraRoutes besides its own.

@@ -1,6 +1,7 @@
 package storagenode
 
 import (
+	"slices"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/model/schema"
@@ -41,12 +42,13 @@ func (n *Node) replyToFence(fence *replication.Fence) {
 
 // checkViewerCopy tells the router of a finished immediate write whether it must fence its region's viewer copy.
 func (n *Node) checkViewerCopy(pending *pendingWrite) storageapi.ViewerCopyState {
-	switch {
-	case n.options.CheckViewerCopy == nil:
+	if n.options.CheckViewerCopy == nil {
 		return storageapi.ViewerCopyUnaffected
-	case pending.application == nil:
-		return n.options.CheckViewerCopy(pending.collections, time.Time{})
-	default:
-		return n.options.CheckViewerCopy(pending.collections, pending.appliedAt)
 	}
+	serving := n.freshness.Load().Evaluate(0).Serving
+	mayBeUnapplied := func(op replication.Op) bool { return !serving.Contains(op.Shard) }
+	if pending.application == nil || slices.ContainsFunc(pending.write.Ops, mayBeUnapplied) {
+		return n.options.CheckViewerCopy(pending.collections, time.Time{})
+	}
+	return n.options.CheckViewerCopy(pending.collections, pending.appliedAt)
 }

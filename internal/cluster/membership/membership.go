@@ -17,6 +17,7 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/membership/planner"
 	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
@@ -43,6 +44,8 @@ type Options struct {
 	Storage   Storage // nil without the storage role.
 	// ListAvoidedNodes, nil without the router role, returns the storage nodes of its region that the router bypasses.
 	ListAvoidedNodes func() []shardmap.NodeID
+	// ListUnservedCopies, nil without the storage role, returns the shards whose viewer copy on this node is not current.
+	ListUnservedCopies func() shard.Set
 	// CheckReady returns nil once every role of the node has caught up.
 	CheckReady func() error
 	// IsStopping reports whether the node has begun to shut down.

@@ -25,6 +25,8 @@ type report struct {
 	Leader        shardmap.NodeID   `json:"leader,omitempty"` // Known only to an unfenced voter.
 	AwaitedVoters []shardmap.NodeID `json:"awaited_voters,omitempty"`
 	Avoided       []shardmap.NodeID `json:"avoided,omitempty"` // From Options.ListAvoidedNodes.
+	// UnservedCopies holds the shards of which the node should keep the viewer copy, but does not serve it.
+	UnservedCopies []shard.ID `json:"unserved_copies,omitempty"`
 	// Unlisted holds the nodes that poll this one without being in the map.
 	Unlisted []shardmap.Node `json:"unlisted,omitempty"`
 	// OpFormat is the newest format of ops that the node reads.
@@ -38,6 +40,9 @@ func (s *Service) buildReport() report {
 	status := s.options.Meta.VoterStatus()
 	result := report{Leader: status.Leader, AwaitedVoters: status.AwaitedVoters, OpFormat: schema.LatestOpFormat}
 	result.LacksReadyRouter, result.IsStopping = s.options.ListAvoidedNodes == nil || s.options.CheckReady() != nil, s.options.IsStopping()
+	if s.options.ListUnservedCopies != nil {
+		result.UnservedCopies = slices.Collect(s.options.ListUnservedCopies().All())
+	}
 	if s.options.Storage != nil {
 		coverage := s.options.Storage.Coverage()
 		result.Progress, result.Current = s.options.Storage.Progress(), slices.Collect(coverage.Serving.Subtract(coverage.Stale).All())

@@ -50,6 +50,7 @@ func checkReplicas(layout *shardmap.Map, stopping shardmap.Node, reports map[sha
 		received, isReachable := reports[peer.ID]
 		full := planner.SelectShards(layout, func(replicas shardmap.Replicas) bool { return slices.Contains(replicas.Full, peer.ID) })
 		behindCount := full.Intersect(shards).Subtract(shard.SetOf(received.Current...)).Len()
+		uncopiedCount := layout.ListReadableShards(stopping.ID).Intersect(shard.SetOf(received.UnservedCopies...)).Len()
 		switch {
 		case peer.ID == stopping.ID:
 		case !isReachable:
@@ -58,6 +59,8 @@ func checkReplicas(layout *shardmap.Map, stopping shardmap.Node, reports map[sha
 			reasons = append(reasons, fmt.Sprintf("%s has not synchronized with all its peers since it started", peer.ID))
 		case behindCount > 0:
 			reasons = append(reasons, fmt.Sprintf("%s is catching up or stale on %d of the same shards", peer.ID, behindCount))
+		case uncopiedCount > 0 && peer.Region == stopping.Region && stopping.HasRole(shardmap.RoleStorage):
+			reasons = append(reasons, fmt.Sprintf("%s has no current copy of the viewers of %d of its shards", peer.ID, uncopiedCount))
 		}
 	}
 	return reasons

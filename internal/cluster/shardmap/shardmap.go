@@ -99,3 +99,17 @@ func (m *Map) ListReadableShards(id NodeID) (shards shard.Set) {
 	}
 	return shards
 }
+
+// ListViewerCopyShards returns the shards of whose viewers a node keeps the second copy: those of its active log replicas.
+// A node without a full replica keeps none, because routers do not call it.
+func (m *Map) ListViewerCopyShards(id NodeID) (shards shard.Set) {
+	if m.ListReadableShards(id).IsEmpty() {
+		return shards
+	}
+	for index, replicas := range m.Shards {
+		if slices.Contains(replicas.Log, id) {
+			shards.Add(shard.ID(index))
+		}
+	}
+	return shards
+}

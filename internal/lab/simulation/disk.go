@@ -11,6 +11,9 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/feeddb/feeddb/internal/engine/crdt"
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 var errDiskFault = errors.New("injected disk fault")
@@ -29,7 +32,9 @@ type disk struct {
 	metadata    metadata         // The node's copy of the shard map and catalog.
 	// faultCountdown, if positive, is the number of writing operations up to and including one that fails.
 	faultCountdown int
-	isDamaged      bool // A write has been torn, or a bit flipped.
+	// viewerCopies holds the last checkpoint of each shard of the viewer copy. The states are immutable.
+	viewerCopies map[shard.ID]*crdt.State
+	isDamaged    bool // A write has been torn, or a bit flipped.
 }
 
 type file struct {
@@ -44,12 +49,13 @@ type file struct {
 }
 
 func newDisk(node *node) *disk {
-	return &disk{node: node, files: map[string]*file{}, directories: map[string]bool{}, removed: map[string]*file{}}
+	return &disk{node: node, files: map[string]*file{}, directories: map[string]bool{}, removed: map[string]*file{}, viewerCopies: map[shard.ID]*crdt.State{}}
 }
 
 func (d *disk) clone() *disk {
 	copied := newDisk(d.node)
 	copied.metadata, copied.isDamaged, copied.directories = d.metadata, d.isDamaged, maps.Clone(d.directories)
+	copied.viewerCopies = maps.Clone(d.viewerCopies)
 	for name, original := range d.files {
 		copiedFile := *original
 		copiedFile.disk, copiedFile.data, copiedFile.durable = copied, bytes.Clone(original.data), bytes.Clone(original.durable)

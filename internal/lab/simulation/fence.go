@@ -36,14 +36,18 @@ func (r *router) expectVisibility(op *op, firstMap *shardmap.Map) {
 	w := r.world
 	for _, id := range r.shardMap.Shards[op.entity.shard].Full {
 		home := w.findNode(id)
-		isCutOff := w.now < w.lastLossAt[r.host.index][home.index]+lossMemoryTime || w.now < w.lastLossAt[home.index][r.host.index]+lossMemoryTime
-		if home.region == r.host.region && !isCutOff && !r.mayBeMoving(op, home, firstMap) {
+		if home.region == r.host.region && !r.isCutOffFrom(home) && !r.mayBeMoving(op, home, firstMap) {
 			home.visibleOps = append(home.visibleOps, op)
 			if home.process != nil && home.isRunning() {
 				home.process.checkVisibility()
 			}
 		}
 	}
+}
+
+func (r *router) isCutOffFrom(peer *node) bool {
+	w := r.world
+	return w.now < max(w.lastLossAt[r.host.index][peer.index], w.lastLossAt[peer.index][r.host.index])+lossMemoryTime
 }
 
 // mayBeMoving reports whether home may have become the region's replica of op's shard after the router had firstMap, or not know that it is.

@@ -86,6 +86,7 @@ type op struct {
 	isRefused      bool          // Every attempt has ended with the outcome refused.
 	isDisconnected bool          // Its client has closed the connection of an attempt without an expiry.
 	submittedAt    time.Duration // When an origin last received it.
+	isImmediate    bool          // Of that request.
 	isPushed       bool
 }
 

@@ -100,6 +100,26 @@ var counterSetRuleBugs = []plantedBug{
 	{mutation.NewBug("keep the copy that arrives first", "engine/crdt/register.go", "isCopyOfWinner && !winner.isAfter(&write)", "isCopyOfWinner"), "counter|register|write order"},
 }
 
+// viewerCopyBugs each let a viewer copy, or an answer that uses its lists, break a promise.
+var viewerCopyBugs = []plantedBug{
+	{mutation.SendNoCopyFence, "read your writes"},
+	{mutation.NewBug("keep copied lists without their shard", "router/routing/viewercopy.go", "if !g.hasCopiedLists {", "if true {"), "viewer"},
+}
+
+// viewerCopyRuleBugs are further ones, which only -all-bugs plants.
+var viewerCopyRuleBugs = []plantedBug{
+	{mutation.NewBug("trust another region's confirmation", "router/routing/writefence.go", " || isRemote && reply.ViewerCopy == storageapi.ViewerCopyConfirmed", ""), "read your writes"},
+	{mutation.NewBug("confirm a write that was only sent", "storagenode/follower/outbox.go", ", mirror.processedCount < mirror.servedCount:", ":"), "read your writes"},
+	{mutation.NewBug("end a fence with an earlier pull", "storagenode/follower/viewerlease.go", " && fence.startedAt <= requestedAt", ""), "read your writes"},
+	{mutation.NewBug("abandon a fence without a lapse", "storagenode/follower/viewerlease.go", "state.lease.recordLapse(now)", "_ = state"), "read your writes"},
+	{mutation.NewBug("renew an expired lease without a lapse", "storagenode/follower/viewerlease.go", "if now > l.expiry {", "if false {"), "read your writes"},
+	{mutation.NewBug("serve without a lease", "storagenode/follower/viewerlease.go", "hasRecovered && now <= l.expiry", "hasRecovered"), "read your writes"},
+	{mutation.NewBug("inherit a proof without its entries", "storagenode/follower/viewerlease.go", "if c.applied.Covers(proof.vector) {", "if true {"), "freshness|read your writes|convergence"},
+	{mutation.NewBug("apply an entry after a gap", "storagenode/follower/protocol.go", "return e.follows(applied) && ", "return "), "set|read your writes"},
+	{mutation.NewBug("keep an entry that its origin lost", "storagenode/follower/viewerlease.go", "c.measureLead(proof, provenAt) > maxViewerLeadTime", "false"), "convergence"},
+	{mutation.NewBug("copy the counters' traffic", "storagenode/follower/selection.go", "!f.op.Commutes()", "true"), "copy traffic"},
+}
+
 // weightsBugs each give a weights field a wrong map.
 var weightsBugs = []plantedBug{
 	{mutation.KeepWeightsAfterSet, "weights"},
@@ -142,13 +162,17 @@ func TestPlantedCounterSetBugsAreCaught(t *testing.T) {
 	checkPlantedBugs(t, "TestCounterSetSeeds", counterSetBugs, counterSetRuleBugs)
 }
 
+func TestPlantedViewerCopyBugsAreCaught(t *testing.T) {
+	checkPlantedBugs(t, "TestViewerCopySeeds", viewerCopyBugs, viewerCopyRuleBugs)
+}
+
 func TestPlantedWeightsBugsAreCaught(t *testing.T) {
 	checkPlantedBugs(t, "TestWeightsSeeds", weightsBugs, weightsRuleBugs)
 }
 
 // TestPlantedBugsApply also covers the bugs that only -all-bugs compiles.
 func TestPlantedBugsApply(t *testing.T) {
-	for _, bug := range slices.Concat(promiseBugs, ruleBugs, routingBugs, routingRuleBugs, counterSetBugs, counterSetRuleBugs, weightsBugs, weightsRuleBugs, invariantBugs, invariantRuleBugs) {
+	for _, bug := range slices.Concat(promiseBugs, ruleBugs, routingBugs, routingRuleBugs, counterSetBugs, counterSetRuleBugs, weightsBugs, weightsRuleBugs, invariantBugs, invariantRuleBugs, viewerCopyBugs, viewerCopyRuleBugs) {
 		bug.WriteOverlay(t)
 	}
 }

@@ -42,6 +42,8 @@ type node struct {
 	isDestroyed bool
 	// visibleOps are the immediate ops of its region that the node may still lack.
 	visibleOps []*op
+	// copiedOps are those that its viewer copy must have whenever it serves.
+	copiedOps []*op
 }
 
 // process is one incarnation of a node. It does what package storagenode does, with events for goroutines.
@@ -56,6 +58,7 @@ type process struct {
 	storage        *storage.Storage
 	store          *store
 	origin         admission.Origin
+	viewers        *viewerCopy // Nil unless the world has viewer copies.
 	freshness      *replication.Freshness
 	isPipelineBusy [3]bool
 	committed      [3][]*replication.Batch
@@ -74,6 +77,9 @@ func (n *node) start() {
 	w.record("start", n.ID, "epoch", n.disk.metadata.shardMap.Epoch)
 	p := &process{node: n, startedAt: w.now - 1, requiredAsOf: n.getRequiredAsOf(), freshness: &replication.Freshness{}}
 	n.process, w.hasReconfigured = p, w.now > 0
+	if w.hasViewerCopies {
+		p.createOutbox()
+	}
 	var err error
 	p.storage, p.machine, err = storage.Open(storage.Options{
 		FS: n.disk, Directory: "data", SegmentSize: w.scenario.segmentSize, Logger: discardLogger,
@@ -93,6 +99,9 @@ func (n *node) start() {
 	p.scheduleStep(w.drawDuration(replication.TickInterval), p.tick)
 	p.scheduleStep(w.drawDuration(maxCheckpointInterval), p.checkpoint)
 	p.scheduleStep(w.drawDuration(maxPackingInterval), p.updatePacks)
+	if p.viewers != nil {
+		p.viewers.start()
+	}
 }
 
 // drawID returns the id of an incarnation or a stream.
@@ -359,5 +368,8 @@ func (p *process) installMetadata(received metadata) {
 	if received.version > p.disk.metadata.version {
 		p.disk.metadata = received
 		p.machine.Configure(received.shardMap, received.catalogVersion)
+		if p.viewers != nil {
+			p.viewers.followMap()
+		}
 	}
 }

@@ -43,6 +43,9 @@ func (s *store) ApplyPacks(sources []pack.Pack, _ func()) error {
 		if err := s.checkPack(source); err != nil {
 			return err
 		}
+		if s.process.viewers != nil {
+			s.process.viewers.outbox.AppendPack(source)
+		}
 	}
 	if len(sources) > 1 {
 		s.process.world.record("packs applied together", s.process.ID, len(sources))

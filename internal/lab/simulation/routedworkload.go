@@ -37,6 +37,9 @@ func (w *world) runWithRouters() {
 	w.scenario.faultsStartAt = w.now + faultFreeDuration
 	w.repeat(drawFrom(w, 300*time.Millisecond, time.Second), w.startSessions)
 	w.repeat(time.Second, w.checkRead)
+	if w.hasViewerCopies {
+		w.repeat(200*time.Millisecond, w.checkViewerRead)
+	}
 	w.runUntil(w.scenario.faultsStartAt)
 	w.startFaults()
 	if !w.scenario.isSingleFault {
@@ -47,6 +50,9 @@ func (w *world) runWithRouters() {
 	w.heal()
 	w.runUntil(w.now + 2*frameTimeout)
 	w.awaitConvergence()
+	if w.hasViewerCopies {
+		w.awaitViewerCopies()
+	}
 	for _, op := range w.history.ops {
 		if op.isRefused && len(op.copies) > 0 {
 			w.failf("refusal", "a router has refused every attempt of op %d, which has %d copies", op.index, len(op.copies))
@@ -57,6 +63,9 @@ func (w *world) runWithRouters() {
 // startSessions starts several clients at about the same time, so that their first batches share frames.
 func (w *world) startSessions() {
 	first, isEventual := drawFrom(w, w.routers...), w.drawBool(0.7)
+	if w.hasViewerCopies {
+		isEventual = w.drawBool(0.3)
+	}
 	if w.drawBool(0.8) {
 		first.scheduleStep(0, func() { first.addBackgroundLoad(isEventual) })
 	}
@@ -170,6 +179,9 @@ func (s *session) sendBatch(via *router, isEventual bool, ops []*op, expiresAt i
 			}
 			if op != nil && !isEventual {
 				via.expectVisibility(op, batch.firstMap)
+			}
+			if op != nil && !isEventual && s.world.hasViewerCopies {
+				via.expectCopyVisibility(op, batch.firstMap)
 			}
 		}
 		finish(result)

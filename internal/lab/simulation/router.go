@@ -209,7 +209,7 @@ func (r *router) sendDueFrames() {
 
 func (r *router) sendFrame(frame *routing.WriteFrame) {
 	body, sentAt, hasEnded := bytes.Clone(frame.Body), frame.SendAt.Sub(wallClockStart), false
-	isFence := frame.IsFence
+	isFence, isCopyFence := frame.IsFence, frame.IsCopyFence
 	if !isFence {
 		r.world.checkNoAbandonedOp(body)
 	}
@@ -221,9 +221,12 @@ func (r *router) sendFrame(frame *routing.WriteFrame) {
 	}
 	isSent := r.callNode(frame.Peer, func(origin *process, reply func(func())) {
 		finish := func(encoded []byte) { reply(func() { endOnce(func() { frame.Finish(encoded) }) }) }
-		if isFence {
+		switch {
+		case isCopyFence:
+			origin.viewers.beginFence(body, finish)
+		case isFence:
 			origin.beginFence(body, finish)
-		} else {
+		default:
 			origin.submitFrame(body, sentAt, finish)
 		}
 	})
@@ -246,16 +249,20 @@ func (p *process) submitFrame(body []byte, sentAt time.Duration, reply func([]by
 	}
 	replies := storageapi.WriteFrameReply{Replies: make([]storageapi.WriteReply, unfinishedCount)}
 	for index := range frame.Requests {
-		received := &attempt{limits: p.drawLimits(len(frame.Requests[index].Ops)), replyToRouter: func(finished storageapi.WriteReply) {
+		received := &attempt{limits: p.drawLimits(len(frame.Requests[index].Ops))}
+		received.replyToRouter = func(finished storageapi.WriteReply) {
+			if p.viewers != nil && !frame.IsEventual {
+				finished.ViewerCopy = p.viewers.checkWrite(received)
+			}
 			replies.Replies[index] = finished
 			if unfinishedCount--; unfinishedCount == 0 {
 				reply(replies.AppendTo(nil))
 			}
-		}}
+		}
 		for _, payload := range frame.Requests[index].Ops {
 			op, _ := p.world.history.findOp(payload)
 			received.ops = append(received.ops, op)
-			op.submittedAt = p.world.now
+			op.submittedAt, op.isImmediate = p.world.now, !frame.IsEventual
 		}
 		var pushDelay time.Duration
 		if frame.Requests[index].IsInRound {

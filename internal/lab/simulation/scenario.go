@@ -46,6 +46,9 @@ func (w *world) createCluster() {
 		w.scenario.duration, w.scenario.retryWindow, w.scenario.faultInterval = 40*time.Second, time.Second, 4*time.Second
 		w.scenario.writeInterval = max(w.scenario.writeInterval, 150*time.Millisecond)
 	}
+	if w.hasViewerCopies { // Only a node with a full replica keeps one.
+		w.scenario.shardCount = drawFrom(w, 2, 3, 4)
+	}
 	var members []shardmap.Node
 	for region := range regionCount {
 		memberCount := drawFrom(w, 1, 2, 2, 2, 3)

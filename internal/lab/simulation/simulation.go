@@ -29,6 +29,8 @@ const (
 	firstWeightsSeed = 3_000_000_000
 	// firstRoutedSeed is the lowest seed whose clients write through routers.
 	firstRoutedSeed = 1_000_000_000_000
+	// firstViewerCopySeed is the lowest routed seed whose nodes also keep viewer copies.
+	firstViewerCopySeed = 2_000_000_000_000
 )
 
 var wallClockStart = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -92,6 +94,7 @@ type world struct {
 	hasExtendedWorkload bool
 	hasCounterSets      bool
 	hasWeights          bool
+	hasViewerCopies     bool
 	// recovering is the node whose disk lost data that it has not regained. The guarantees cover one at a time.
 	recovering *node
 	// hasReactivatedPair is set once an old disk has made both members of a retired pair consider it active.
@@ -125,6 +128,7 @@ func runWorld(seed uint64, trace io.Writer, script func(*world)) (result Result,
 	w.hasExtendedWorkload = seed >= firstExtendedSeed
 	w.hasCounterSets = seed >= firstCounterSetSeed && seed < firstWeightsSeed
 	w.hasWeights = seed >= firstWeightsSeed && seed < firstRoutedSeed
+	w.hasViewerCopies = seed >= firstViewerCopySeed
 	defer func() {
 		result = Result{Fingerprint: w.digest.Sum64(), Counts: w.counts}
 		switch cause := recover().(type) {

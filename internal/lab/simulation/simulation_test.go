@@ -85,6 +85,12 @@ func TestRoutedSeeds(t *testing.T) {
 	})
 }
 
+func TestViewerCopySeeds(t *testing.T) {
+	runSeedRange(t, firstViewerCopySeed, []string{
+		"copy confirmed", "copy fence", "copy lookup", "copy snapshot", "copy follows another region", "old disk", "empty disk", "drain", "pack applied",
+	})
+}
+
 func TestCounterSetSeeds(t *testing.T) {
 	runSeedRange(t, firstCounterSetSeed, []string{"counter set", "duplicate acknowledged", "backlog fetch", "snapshot installed", "pack applied", "reclaim", "handoff"})
 }
@@ -122,8 +128,10 @@ func TestRegressionSeeds(t *testing.T) {
 
 func TestSeedReplaysExactly(t *testing.T) {
 	fingerprints := map[uint64]bool{}
-	for seed := range uint64(24) {
-		if seed >= 20 {
+	for seed := range uint64(28) {
+		if seed >= 24 {
+			seed += firstViewerCopySeed
+		} else if seed >= 20 {
 			seed += firstRoutedSeed
 		}
 		first, _ := Run(seed, nil)

@@ -62,6 +62,9 @@ func (s *store) loadShard(id shard.ID, data []byte) {
 }
 
 func (s *store) Apply(entries []stream.Entry) error {
+	if s.process.viewers != nil {
+		s.process.viewers.recordApplication(entries)
+	}
 	for _, entry := range entries {
 		s.process.checkEntry(&entry)
 		s.shards[entry.Shard].isDirty = true

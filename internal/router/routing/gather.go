@@ -34,6 +34,7 @@ type Read struct {
 	HasViewer      bool
 	ViewerRequired bool
 	ViewerShard    shard.ID
+	HasViewerCopy  bool // The region keeps a second copy of the viewer's collection.
 	// TopTier may serve TopTierShards. It can be nil if those are empty.
 	TopTier       TopTier
 	TopTierShards shard.Set
@@ -65,6 +66,7 @@ type Call struct {
 	MinScore       float64
 	GroupMinScores []float64 // Empty, or the same for each group of a read with caps.
 	IsLookup       bool      // The node reads the viewer's lists. Other calls carry Gather.ViewerLists.
+	IsCopyLookup   bool      // The lookup goes to the viewer copy on Peer.
 	Purpose        Purpose
 	SentAt         time.Time
 	RoundTrip      time.Duration // Of the network alone. It is 0 in the home region.
@@ -171,7 +173,12 @@ func (g *Gather) Advance(now time.Time) (calls []Call, wakeAt time.Time, isDone 
 		return g.outbox, g.wakeAt, false
 	}
 	g.wakeAt, isDone = g.planCalls(now)
-	if isDone && g.isLookupPending && !g.ViewerRequired && g.merged.IsEmpty() && !g.TopTierShards.IsEmpty() {
+	isBlank := isDone && g.isLookupPending && g.merged.IsEmpty()
+	if isDone && g.lacksViewerShard() {
+		g.discardCopiedLists()
+		isBlank = true
+	}
+	if isBlank && !g.ViewerRequired && !g.TopTierShards.IsEmpty() {
 		g.beginFallback()
 		g.mergeTier()
 	}
@@ -191,6 +198,8 @@ func (g *Gather) planCalls(now time.Time) (wakeAt time.Time, isDone bool) {
 	isWaiting := g.isLookupPending
 	switch {
 	case g.isViewerMissing && g.ViewerRequired:
+	case g.hasCopiedLists && !g.ViewerRequired:
+		wakeAt, isWaiting = g.advanceCopiedSearch(now, deadline)
 	case g.isViewerMissing || !g.isLookupPending:
 		if searchWakeAt, isSearching := g.advanceSearch(now, deadline); isSearching {
 			wakeAt, isWaiting = selectEarlier(wakeAt, searchWakeAt), true
@@ -307,6 +316,10 @@ func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.T
 	if attempt.IsLookup {
 		g.viewerLists = append(g.viewerLists, reply.ViewerLists...)
 		g.result.IsViewerFound = !reply.IsViewerUnknown
+		if attempt.IsCopyLookup {
+			g.adoptCopiedLists(&reply.Coverage, now)
+			return
+		}
 		g.completeLookup()
 	}
 	if attempt.Limit == 0 {

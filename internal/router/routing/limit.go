@@ -18,7 +18,7 @@ const (
 // slow or likely. The first call has the whole limit, so that one reply is always exact by itself.
 func (s *scheduler) chooseLimit(call *Call) int {
 	t := s.tracker
-	if call.IsLookup && s.isListsOnly {
+	if call.IsCopyLookup || call.IsLookup && s.isListsOnly {
 		return 0
 	}
 	isOrdinary := call.Purpose == PurposePrimary && call.Peer.region.isHome && !t.policy.FullLimit
@@ -68,8 +68,11 @@ func (s *scheduler) mayUseMinScore(call *Call) bool {
 	return !call.IsLookup && call.Purpose == PurposePrimary && !s.isFirstSearch(call)
 }
 
-// isFirstSearch reports whether call is the first one of the read, or of its fallback.
+// isFirstSearch reports whether call is the first one of the read, or of its fallback, or supplies the shard without which the lists of a copy are useless.
 func (s *scheduler) isFirstSearch(call *Call) bool {
+	if s.hasCopiedLists {
+		return call.Shards.Contains(s.ViewerShard)
+	}
 	index := s.firstIndex
 	for s.isViewerMissing && index < call.Index && s.attempts[index].IsLookup {
 		index++

@@ -11,6 +11,12 @@ type lookupState struct {
 	isViewerMissing  bool // Calls carry empty lists.
 	hasUsedRelay     bool
 	hasReceivedLists bool
+
+	hasAskedCopy bool
+	// hasCopiedLists is set while calls carry the lists of the viewer copy, whose freshness the other two fields give.
+	hasCopiedLists bool
+	isCopyStale    bool
+	copyLag        time.Duration
 }
 
 // mayBeProven reports whether the top tier will probably complete the page once the lists arrive.
@@ -90,20 +96,25 @@ func (g *Gather) isFallbackUseful(lookup *Call, now time.Time) bool {
 func (g *Gather) completeLookup() {
 	g.abandonLookups()
 	if g.isViewerMissing {
-		g.dropShards(g.merged)
-		g.isTierDue, g.hasMinScore, g.groupMinScores = !g.TopTierShards.IsEmpty(), false, nil
-		discardedCount := 0
-		for index := g.firstIndex; index < len(g.attempts); index++ {
-			// The call has not failed, so its peer may be asked again.
-			attempt := &g.attempts[index]
-			attempt.isPending = false
-			if !attempt.IsLookup && attempt.Purpose != PurposeHedge {
-				discardedCount++
-			}
-		}
-		g.chargeDiscardedCalls(discardedCount)
+		g.discardSearch()
 	}
 	g.isLookupPending, g.isViewerMissing, g.hasReceivedLists = false, false, true
+}
+
+// discardSearch forgets the hits and the pending calls that are based on other lists than the answer will be.
+func (g *Gather) discardSearch() {
+	g.dropShards(g.merged)
+	g.isTierDue, g.hasMinScore, g.groupMinScores = !g.TopTierShards.IsEmpty(), false, nil
+	discardedCount := 0
+	for index := g.firstIndex; index < len(g.attempts); index++ {
+		// The call has not failed, so its peer may be asked again.
+		attempt := &g.attempts[index]
+		attempt.isPending = false
+		if !attempt.IsLookup && attempt.Purpose != PurposeHedge {
+			discardedCount++
+		}
+	}
+	g.chargeDiscardedCalls(discardedCount)
 }
 
 func (g *Gather) chargeDiscardedCalls(count int) {

@@ -149,6 +149,10 @@ func (g *Gather) Finish(now time.Time) *Result {
 	for !g.getUnproven().IsEmpty() {
 		g.dropShards(g.selectDroppedShards())
 	}
+	if g.lacksViewerShard() {
+		g.discardCopiedLists()
+		g.mergeHits()
+	}
 	result := &g.result
 	result.Missing, result.IsApproximate = g.Shards.Subtract(g.merged), g.isApproximate()
 	result.IsViewerMissing = g.HasViewer && result.Missing.Contains(g.ViewerShard)
@@ -163,6 +167,9 @@ func (g *Gather) Finish(now time.Time) *Result {
 			result.Stale = result.Stale.Union(attempt.stale.Intersect(attempt.merged))
 			result.MaxLag = max(result.MaxLag, attempt.maxLag)
 		}
+	}
+	if g.hasCopiedLists {
+		g.addCopyFreshness()
 	}
 	sizeBytes := 0
 	for index := range result.Hits {
@@ -186,7 +193,7 @@ func (g *Gather) explainDegradation() {
 	result := &g.result
 	unexplained := result.Missing
 	for index := range g.attempts {
-		if attempt := &g.attempts[index]; !attempt.unserved.Intersect(result.Missing).IsEmpty() {
+		if attempt := &g.attempts[index]; !attempt.IsCopyLookup && attempt.unserved.Overlaps(&result.Missing) {
 			result.Reasons |= attempt.reasons
 			unexplained = unexplained.Subtract(attempt.unserved)
 		}

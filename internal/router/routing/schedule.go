@@ -142,7 +142,11 @@ func (s *scheduler) followAttempt(index int, shards shard.Set) bool {
 		return true
 	case attempt.reasons&(ReasonOverloaded|ReasonTimeout) != 0:
 		// A retry after overload draws on the hedge budget. An older attempt may still answer.
-		s.assignShards(shards, dispatch{purpose: PurposeHedge, hedgeDepth: maxHedgeDepth, lastTier: tierServing, priority: priorityOverdue})
+		retry := dispatch{purpose: PurposeHedge, hedgeDepth: maxHedgeDepth, lastTier: tierServing, priority: priorityOverdue}
+		if s.hasCopiedLists && shards.Contains(s.ViewerShard) {
+			retry.priority, retry.hedgeDepth = priorityEssential, 1
+		}
+		s.assignShards(shards, retry)
 		s.isWaiting = s.isWaiting || s.hasPendingAttempt(shards)
 		return true
 	default:
@@ -166,6 +170,11 @@ func (s *scheduler) assignShards(shards shard.Set, how dispatch) shard.Set {
 		return shards
 	}
 	firstIndex := len(s.attempts)
+	if holder := s.chooseViewerCopy(how); holder != nil {
+		s.addCopyLookup(holder)
+		s.sendAttempts(firstIndex, how)
+		return shard.Set{}
+	}
 	regions := s.orderRegions(make([]*region, 0, 8), how.isRemoteOnly)
 search:
 	for tier := range how.lastTier + 1 {
@@ -337,7 +346,8 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 		} else if !s.allowHedge(how) {
 			continue
 		}
-		if s.isLookup && s.isListsOnly && !unsent[index].Peer.region.isHome {
+		s.hasAskedCopy = s.hasAskedCopy || unsent[index].IsCopyLookup
+		if mayLackShards := s.isListsOnly || s.hasAskedCopy; s.isLookup && mayLackShards && !unsent[index].Peer.region.isHome {
 			s.widenLookup(&unsent[index].Call)
 		}
 		if s.isLookup && (how.purpose != PurposeHedge || !s.tracker.hedging.isOverdrawn()) {

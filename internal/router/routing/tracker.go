@@ -73,6 +73,7 @@ type Tracker struct {
 	batcher        batcher
 	writeLoad      writeLoad
 	copyDraw       copyDraw
+	viewerCopies   viewerCopies
 	// queueDelay is what the home region's calls take beyond their execution, and so says when one is overdue.
 	// nodeWait is the part of it that they wait for a node, and so measures the load.
 	queueDelay, nodeWait delayEstimator
@@ -135,6 +136,7 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 		}
 	}
 	t.peers = peers
+	t.assignViewerCopies(shardMap)
 	t.configureWriteRounds(shardMap)
 	t.probed = slices.Concat(peers, t.chooseRelays(shardMap))
 	t.sortRegions()
@@ -293,7 +295,9 @@ func (t *Tracker) ObserveReply(call *Call, reply *storageapi.QueryReply, now tim
 
 func (t *Tracker) recordReply(call *Call, reply *storageapi.QueryReply, now time.Time) {
 	delay := call.Peer.recordReply(call.SentAt, now, reply.ExecutionTime)
-	if reply.Refusal == storageapi.RefusalNone {
+	if call.IsCopyLookup {
+		t.viewerCopies.recordReply(call, reply, now)
+	} else if reply.Refusal == storageapi.RefusalNone {
 		call.Peer.recordCoverage(&call.Shards, &reply.Coverage)
 	}
 	isHome := call.RoundTrip == 0

@@ -36,7 +36,7 @@ type WriteCall struct {
 	roundTrip time.Duration
 	hedge     *hedgedWrite // Set if the call is hedged, or is a hedge.
 	// fence is set if the call carries no ops, but makes those of OpIndexes visible in the home region.
-	fence     *storageapi.FenceRequest
+	fence     *fence
 	hasFailed bool // The fence must be sent again.
 }
 

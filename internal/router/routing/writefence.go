@@ -13,6 +13,8 @@ import (
 //   - The replica has replied.
 //   - It has no readers and refuses the connection. Its next process needs a new proof.
 //   - It has been silent for longer than its lease. If it was paused, it needs a new proof too.
+//
+// The region's viewer copy gets a fence of its own (see follower.CopyFence), unless the origin is at home and has confirmed that the copy has the ops.
 const (
 	// minFenceSilence exceeds the lease by a pause of the router that goes unnoticed.
 	minFenceSilence = storageapi.ServingLease + TickInterval + pauseThreshold
@@ -20,24 +22,44 @@ const (
 	minFenceWait = 50 * time.Millisecond
 )
 
+type fence struct {
+	storageapi.FenceRequest
+	isForCopy bool
+}
+
 // SkipFences, directly after Begin, is for an upgrade from 0.3.0, whose nodes do not know them.
 func (w *Write) SkipFences() { w.skipsFences = true }
 
 // addFences adds the calls that the acknowledged ops of the call at index need.
 func (w *Write) addFences(index int, reply *storageapi.WriteReply) {
-	origin, opIndexes := w.calls[index].Peer, w.calls[index].OpIndexes
-	if w.batch.IsEventual || w.skipsFences || w.calls[index].roundTrip == 0 {
+	if w.batch.IsEventual || w.skipsFences {
 		return
 	}
+	isRemote := w.calls[index].roundTrip != 0
+	if isRemote {
+		w.addFencesAt(index, reply, false)
+	}
+	if reply.ViewerCopy == storageapi.ViewerCopyUnconfirmed || isRemote && reply.ViewerCopy == storageapi.ViewerCopyConfirmed {
+		w.addFencesAt(index, reply, true)
+	}
+}
+
+// addFencesAt adds those at the home region's viewer copies if isForCopy is set, and otherwise those at its full replicas.
+func (w *Write) addFencesAt(index int, reply *storageapi.WriteReply, isForCopy bool) {
+	origin, opIndexes := w.calls[index].Peer, w.calls[index].OpIndexes
 	hasFailed, firstIndex := markFailures(reply, len(opIndexes)), len(w.calls)
 	w.tracker.mutex.Lock()
 	defer w.tracker.mutex.Unlock()
 	for position, opIndex := range opIndexes {
 		id := w.findShard(opIndex)
-		if home := w.tracker.findHomeReplica(id); home != nil && !hasFailed[position] {
-			call := w.addToCall(opIndex, home, -1, firstIndex)
+		fenced := w.tracker.viewerCopies.holders[id]
+		if !isForCopy {
+			fenced = w.tracker.findHomeReplica(id)
+		}
+		if fenced != nil && !hasFailed[position] {
+			call := w.addToCall(opIndex, fenced, -1, firstIndex)
 			if call.fence == nil {
-				call.fence = &storageapi.FenceRequest{Origin: origin.ID}
+				call.fence = &fence{storageapi.FenceRequest{Origin: origin.ID}, isForCopy}
 			}
 			call.fence.Shards.Add(id)
 			w.mayBeLogged[opIndex] = true
@@ -55,7 +77,7 @@ func (w *Write) handleFenceReply(call *WriteCall, reply *storageapi.WriteReply) 
 	defer w.tracker.mutex.Unlock()
 	call.hasFailed = len(reply.Failures) > 0
 	isDown := call.hasFailed && !reply.Failures[0].Unknown && call.Peer.isUnreachable
-	if !call.hasFailed || (isDown && len(call.Peer.copies) == 1) {
+	if mayHaveReaders := !call.fence.isForCopy && len(call.Peer.copies) > 1; !call.hasFailed || isDown && !mayHaveReaders {
 		w.endCall(call)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -16,18 +17,12 @@ import (
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/model/shard"
-	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
 
-const (
-	checkpointInterval = 30 * time.Second
-	// sourceTimeout is how long a reader serves without a proof. It is below the 5 s after which a
-	// shard is stale, so the loss of a source makes routers fail over and makes no answer stale.
-	sourceTimeout = storageapi.ServingLease
-)
+const checkpointInterval = 30 * time.Second
 
 // Options configures a Follower. Every field is required.
 type Options struct {
@@ -39,26 +34,33 @@ type Options struct {
 	Logger       *slog.Logger
 }
 
-// Follower runs on a reader node and keeps its store equal to its source's. It is safe for concurrent use.
+// Follower drives a Mirror with a store and the network. Its exported methods are those of a reader. It is safe for concurrent use.
 type Follower struct {
-	options      Options
-	uptime       *uptime.Clock
-	store        *store.Store
-	freshness    atomic.Pointer[replication.Freshness]
-	link         atomic.Pointer[storageapi.PeerStatus]
-	sourceTime   atomic.Pointer[sourceTime]
-	appliedCount atomic.Uint64
-	lastProofAt  atomic.Int64 // A time.Duration of uptime.
+	options       Options
+	selection     Selection
+	uptime        *uptime.Clock
+	store         *store.Store
+	view          atomic.Pointer[View]
+	link          atomic.Pointer[storageapi.PeerStatus] // To a reader's source.
+	sourceTime    atomic.Pointer[sourceTime]
+	latestState   atomic.Pointer[meta.State]
+	appliedCount  atomic.Uint64
+	snapshotCount atomic.Uint64
+	// mayInstall reports whether the node has room for a snapshot.
+	mayInstall func() bool
 
-	// mutex guards shards, and orders the changes to the store other than the installation of a snapshot.
-	mutex  sync.Mutex
-	shards [shard.MaxCount]*shardCopy // nil for a shard that the source does not hold.
+	// storeMutex orders the changes to the store other than the installation of a snapshot. It precedes mutex,
+	// which is never held during I/O, so that a slow disk delays no fence.
+	storeMutex sync.Mutex
+	mutex      sync.Mutex // Guards mirror and timer, and orders goroutines.Go before goroutines.Wait.
+	mirror     *Mirror
+	timer      *time.Timer
 
-	snapshotSignal chan struct{}
-	failed         chan error
-	ctx            context.Context
-	cancel         context.CancelFunc
-	goroutines     sync.WaitGroup
+	snapshotSignal, stateSignal chan struct{}
+	failed                      chan error
+	ctx                         context.Context
+	cancel                      context.CancelFunc
+	goroutines                  sync.WaitGroup
 }
 
 // sourceTime is the cluster's time as the source has reported it.
@@ -68,81 +70,120 @@ type sourceTime struct {
 	isConfirmed bool
 }
 
-// Open loads the reader's store and starts following. A shard enters Coverage with its first proof.
+// Open loads a reader's store and starts following. A shard enters Coverage with its first proof.
 func Open(options Options) (*Follower, error) {
-	f := &Follower{options: options, uptime: uptime.Start(), snapshotSignal: make(chan struct{}, 1), failed: make(chan error, 1)}
+	f, err := openFollower(options, Selection{}, options.Meta.Current())
+	if err != nil {
+		return nil, err
+	}
+	f.start()
+	options.Meta.Subscribe(func(state *meta.State) {
+		f.store.SetCatalog(state.Catalog)
+		f.announceState(state)
+	})
+	return f, nil
+}
+
+func openFollower(options Options, selection Selection, state *meta.State) (_ *Follower, err error) {
+	f := &Follower{
+		options: options, selection: selection, uptime: uptime.Start(), mirror: NewMirror(options.Self, selection), mayInstall: func() bool { return true },
+		snapshotSignal: make(chan struct{}, 1), stateSignal: make(chan struct{}, 1), failed: make(chan error, 1),
+	}
 	f.sourceTime.Store(&sourceTime{start: time.Now().Round(0)})
 	f.link.Store(&storageapi.PeerStatus{})
-	state, storeOptions := options.Meta.Current(), options.StoreOptions
+	f.latestState.Store(state)
+	storeOptions := options.StoreOptions
 	storeOptions.ShardCount, storeOptions.Catalog, storeOptions.Now, storeOptions.Logger = len(state.Map.Shards), state.Catalog, f.Now, options.Logger
-	storeOptions.GetSafeTime = f.getSafeTime
-	var err error
+	storeOptions.GetSafeTime, storeOptions.IsPartial = f.getSafeTime, !selection.IsEmpty()
 	f.store, err = store.Open(storeOptions)
 	if errors.Is(err, store.ErrCorrupt) {
-		options.Logger.Error("the reader's store is corrupt; copying it again from its source", "error", err)
+		options.Logger.Error("the mirror's store is corrupt; copying it again from its source", "error", err)
 		err = os.RemoveAll(storeOptions.Directory)
 		if err == nil {
 			f.store, err = store.Open(storeOptions)
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	if err := f.followMap(); err != nil {
-		return nil, errors.Join(err, f.store.Close())
-	}
-	f.ctx, f.cancel = context.WithCancel(context.Background())
-	options.Meta.Subscribe(func(state *meta.State) { f.store.SetCatalog(state.Catalog) })
-	for _, loop := range []func(){f.runPulls, f.runSnapshots, f.runCheckpoints} {
-		f.goroutines.Go(loop)
-	}
-	return f, nil
+	return f, err
 }
 
-// followMap adds the shards that the source holds, and drops the others, except one being installed.
-func (f *Follower) followMap() error {
+func (f *Follower) start() {
+	f.ctx, f.cancel = context.WithCancel(context.Background())
+	f.timer = time.AfterFunc(time.Hour, func() { f.update(func(time.Duration) {}) })
+	f.followState()
+	f.goroutines.Go(f.runSnapshots)
+	f.goroutines.Go(f.runCheckpoints)
+	f.goroutines.Go(f.runStateChanges)
+}
+
+// update passes one input to the mirror, and performs its actions.
+func (f *Follower) update(input func(now time.Duration)) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	layout := f.options.Meta.Current().Map
-	assigned := layout.ListReadableShards(f.options.Self)
-	var dropped []shard.ID
-	for id := range shard.FullSet(len(layout.Shards)).All() {
-		switch state := f.shards[id]; {
-		case state != nil && state.phase == phaseInstalling:
-		case !assigned.Contains(id):
-			f.shards[id], dropped = nil, append(dropped, id)
-		case state == nil:
-			f.shards[id] = &shardCopy{applied: f.store.Applied(id)}
-		}
+	now := f.uptime.Elapsed()
+	input(now)
+	actions := f.mirror.Advance(now)
+	if actions.View != nil {
+		f.view.Store(actions.View)
 	}
-	f.publishFreshness()
-	for _, id := range dropped {
-		if len(f.store.Applied(id)) > 0 {
-			if err := f.store.DropShard(id); err != nil {
-				return err
-			}
-		}
+	for _, fence := range actions.Fences {
+		replyToFence(fence)
 	}
-	return nil
+	if f.ctx.Err() != nil {
+		return
+	}
+	for _, pull := range actions.Pulls {
+		f.goroutines.Go(func() { f.runPull(pull) })
+	}
+	if actions.NeedsSnapshot {
+		concurrency.TrySend(f.snapshotSignal)
+	}
+	f.timer.Reset(min(actions.WakeAt-now, time.Hour))
 }
 
-func (f *Follower) publishFreshness() {
-	freshness := replication.NewFreshness(0)
-	for id, state := range f.shards {
-		if state == nil {
+// announceState does not block.
+func (f *Follower) announceState(state *meta.State) {
+	f.latestState.Store(state)
+	concurrency.TrySend(f.stateSignal)
+}
+
+func (f *Follower) runStateChanges() {
+	for waitForSignal(f.ctx, f.stateSignal) {
+		f.followState()
+	}
+}
+
+func waitForSignal(ctx context.Context, signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// followState adds the shards that the map assigns to the mirror, and drops the others.
+func (f *Follower) followState() {
+	f.storeMutex.Lock()
+	defer f.storeMutex.Unlock()
+	state := f.latestState.Load()
+	f.store.SetCatalog(state.Catalog)
+	var unassigned shard.Set
+	f.update(func(now time.Duration) { unassigned = f.mirror.SetMap(state.Map, f.store.Applied, now) })
+	for id := range unassigned.All() {
+		if len(f.store.Applied(id)) == 0 {
 			continue
 		}
-		freshness.Active.Add(shard.ID(id))
-		if state.phase == phaseServing {
-			freshness.AddProof(shard.ID(id), state.currentAsOf)
+		if err := f.store.DropShard(id); err != nil {
+			f.options.Logger.Warn("cannot drop a shard that has left the mirror; trying again", "shard", id, "error", err)
+			time.AfterFunc(snapshotRetryInterval, func() { concurrency.TrySend(f.stateSignal) })
+			return
 		}
 	}
-	f.freshness.Store(freshness)
 }
 
 func (f *Follower) runCheckpoints() {
-	for concurrency.Sleep(f.ctx, checkpointInterval) {
-		if _, err := f.store.CheckpointThrottled(f.ctx); err != nil {
+	// The first pause is random, because the mirrors of a cluster start together.
+	for pause := rand.N(checkpointInterval); concurrency.Sleep(f.ctx, pause); pause = checkpointInterval {
+		if _, err := f.store.CheckpointThrottled(f.ctx); err != nil && f.ctx.Err() == nil {
 			f.options.Logger.Error("checkpoint failed", "error", err)
 		}
 	}
@@ -161,25 +202,23 @@ func (f *Follower) getSafeTime() (safeTime time.Time, isConfirmed bool) {
 	return adopted.start.Add(f.uptime.Elapsed()), adopted.isConfirmed
 }
 
-// Coverage returns the shards that the node can serve now. It takes no lock.
+// Coverage returns the shards that the node can serve now. It takes no lock. The lease is below the 5 s after
+// which a shard is stale, so the loss of a source makes routers fail over and makes no answer stale.
 func (f *Follower) Coverage() stream.Coverage {
-	if now := f.uptime.Elapsed(); f.hasSource(now) {
-		return f.freshness.Load().MarkStaleIf(f.store.HasEarlyEvictions(f.Now())).Evaluate(now)
+	if view, now := f.view.Load(), f.uptime.Elapsed(); now <= view.readerExpiry {
+		return view.Freshness.MarkStaleIf(f.store.HasEarlyEvictions(f.Now())).Evaluate(now)
 	}
 	return stream.Coverage{}
 }
 
-func (f *Follower) hasSource(now time.Duration) bool {
-	return now-time.Duration(f.lastProofAt.Load()) <= sourceTimeout
-}
-
 // Ready returns nil if the node serves every shard of its source.
 func (f *Follower) Ready() error {
-	freshness := f.freshness.Load()
-	if !freshness.Active.IsEmpty() && !f.hasSource(f.uptime.Elapsed()) {
-		return fmt.Errorf("the source %s has sent no freshness proof for %v", f.getSource(), sourceTimeout)
+	view := f.view.Load()
+	if !view.Freshness.Active.IsEmpty() && f.uptime.Elapsed() > view.readerExpiry {
+		self, _ := f.options.Meta.Current().Map.FindNode(f.options.Self)
+		return fmt.Errorf("the source %s has sent no freshness proof for %v", self.Source, storageapi.ServingLease)
 	}
-	return freshness.CheckServing()
+	return view.Freshness.CheckServing()
 }
 
 // Status describes the link to the source.
@@ -198,7 +237,11 @@ func (f *Follower) Failed() <-chan error { return f.failed }
 
 // Close stops following, and saves the store or, if it is corrupt, deletes it.
 func (f *Follower) Close() error {
-	f.cancel()
+	f.update(func(now time.Duration) {
+		f.cancel()
+		f.timer.Stop()
+		f.mirror.AbandonFences(now)
+	})
 	err := f.store.RunShutdown(func() error {
 		f.goroutines.Wait()
 		_, err := f.store.Checkpoint()

@@ -1,258 +1,277 @@
 package follower
 
 import (
-	"fmt"
-	"iter"
-	"math/rand/v2"
+	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
-	"github.com/feeddb/feeddb/internal/engine/store"
 	"github.com/feeddb/feeddb/internal/engine/tier"
-	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/replication/pack"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
-	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
 
 const (
-	// maxOutboxBytes decides how long a reader can be away without needing snapshots.
-	maxOutboxBytes     = 64 << 20
+	// MaxOutboxBytes decides how long a mirror can be away without needing snapshots.
+	MaxOutboxBytes = 64 << 20
+	// Nearly every node has viewer copies, so their outbox keeps only a sixteenth of its size for longer than viewerRetention.
+	viewerRetention    = 2 * time.Minute
 	batchOverheadBytes = 64
 	packBatchBytes     = 64 << 10
-	maxReplyBytes      = 2 << 20
-	maxConcurrentPulls = 256
-	// pullInterval separates the replies to a reader that keeps up. A pull costs as much as applying dozens of entries.
-	pullInterval = 4 * time.Millisecond
 	// leaseTime allows for a reader's clock that runs slower than its source's.
 	leaseTime = storageapi.ServingLease * 101 / 100
 )
 
-// Source is the storage node whose store an Outbox follows.
-type Source interface {
-	// Lags yields each shard in service with the age of its freshness proof.
-	Lags() iter.Seq2[shard.ID, time.Duration]
-	Store() *store.Store
-	Now() time.Time
+// OutboxOptions configures an Outbox.
+type OutboxOptions struct {
+	Self shardmap.NodeID
+	// NewLease is set for the outbox of readers, and nil for that of viewer copies.
+	NewLease   func() *tier.ReaderLease
+	LimitBytes int
+	Now        func() time.Time // A monotonic clock.
+	Random     func() uint64
 }
 
-// readerProgress is what an Outbox knows about one reader.
-type readerProgress struct {
-	processedCount uint64 // The batches that the reader has acknowledged.
-	lease          *tier.ReaderLease
+// Outbox holds the entries that a storage node has applied lately, for one kind of mirror. Without mirrors it stores nothing.
+// It is safe for concurrent use.
+//
+// It also knows what the mirrors of its region have applied. A reader hears only from its source, so the reply to an immediate write
+// waits for it in the node's write gate. A viewer copy also takes leases from other regions, which its source cannot wait out.
+// So that reply only says whether the copy has the write, and otherwise the router fences the copy (see CopyFence).
+type Outbox struct {
+	options    OutboxOptions
+	format     pullFormat
+	hasMirrors atomic.Bool
+
+	mutex   sync.Mutex
+	id      uint64
+	mirrors []*mirrorProgress
+	filter  entryFilter // Unused in formatReader.
+	batches []batch     // batches[0] has the index firstIndex.
+	// Invariant: firstIndex <= countBatches(), and the batches hold endOffset - batches[0].offset bytes.
+	firstIndex uint64
+	endOffset  int
+	// urgentCount is the number of batches for which the region's mirrors do not wait for the next proof.
+	urgentCount uint64
+	scratch     []byte
+}
+
+type batch struct {
+	entries    []byte // Encoded, and immutable.
+	offset     int    // The size of all earlier batches, with their overhead.
+	appendedAt time.Time
+}
+
+// mirrorProgress is what an Outbox knows about one mirror.
+type mirrorProgress struct {
+	node           shardmap.NodeID
+	isInRegion     bool
+	lease          *tier.ReaderLease // Nil for a viewer copy.
+	processedCount uint64            // The batches that the mirror has acknowledged.
 	// The last reply that reached the end of the outbox was built at servedAt, and ended at servedCount.
 	servedAt    time.Time
 	servedCount uint64
+	// The mirror has every entry that was applied before confirmedAsOf, or else does not serve its shard.
+	confirmedAsOf time.Time
+	waiting       *HeldPull // Its last pull, unless that has become due.
 }
 
-// Outbox runs on a storage node. Without readers it stores nothing and delays nothing.
-// It keeps a lease for each reader, so that the reply to an immediate write waits until the reader has it or has stopped serving.
-// It is safe for concurrent use.
-type Outbox struct {
-	id         uint64
-	hasReaders atomic.Bool
-	newLease   func() *tier.ReaderLease
-
-	mutex      sync.Mutex
-	readers    map[shardmap.NodeID]*readerProgress
-	batches    [][]byte // Encoded entries; batches[0] has the index firstIndex.
-	firstIndex uint64
-	sizeBytes  int
-	scratch    []byte
-	appended   chan struct{} // Closed and replaced by each Append.
+// NewOutbox returns an Outbox without mirrors.
+func NewOutbox(options OutboxOptions) *Outbox {
+	o := &Outbox{options: options, format: formatViewerCopy, id: options.Random()}
+	if options.NewLease != nil {
+		o.format = formatReader
+	}
+	return o
 }
 
-// NewOutbox returns the Outbox for the readers that the shard map assigns to the node self.
-func NewOutbox(self shardmap.NodeID, cache *meta.Cache, newLease func() *tier.ReaderLease) *Outbox {
-	f := &Outbox{id: rand.Uint64(), newLease: newLease, readers: map[shardmap.NodeID]*readerProgress{}, appended: make(chan struct{})}
-	cache.Subscribe(func(state *meta.State) { f.setReaders(state.Map.ListReaders(self)) })
-	return f
-}
-
-func (f *Outbox) setReaders(ids []shardmap.NodeID) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	now := time.Now()
-	for id, reader := range f.readers {
-		if !slices.Contains(ids, id) {
-			reader.lease.End(now)
-			delete(f.readers, id)
+// Configure sets the mirrors that layout assigns to the node. It must precede the application of ops that need a newer catalog than that of the last selection.
+func (o *Outbox) Configure(layout *shardmap.Map, selection Selection) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.format == formatViewerCopy && selection != o.filter.Selection {
+		o.setMirrors(nil)
+		o.filter = entryFilter{Selection: selection}
+	}
+	isInRegion := map[shardmap.NodeID]bool{}
+	switch {
+	case o.format == formatReader:
+		for _, id := range layout.ListReaders(o.options.Self) {
+			isInRegion[id] = true
 		}
-	}
-	for _, id := range ids {
-		if f.readers[id] == nil {
-			f.readers[id] = &readerProgress{lease: f.newLease()}
-			f.readers[id].lease.Renew(now.Add(leaseTime), now) // The previous process may have granted one.
+	case !selection.IsEmpty():
+		for id := range layout.ListReadableShards(o.options.Self).All() {
+			for region, holder := range layout.Shards[id].Log {
+				isInRegion[holder] = layout.Shards[id].Full[region] == o.options.Self
+			}
 		}
+		delete(isInRegion, "")
 	}
-	f.hasReaders.Store(len(ids) > 0)
-	if len(ids) == 0 {
-		f.trimBatches(0)
+	o.setMirrors(isInRegion)
+}
+
+func (o *Outbox) setMirrors(isInRegion map[shardmap.NodeID]bool) {
+	now := o.options.Now()
+	o.mirrors = slices.DeleteFunc(o.mirrors, func(mirror *mirrorProgress) bool {
+		_, remains := isInRegion[mirror.node]
+		if !remains && mirror.lease != nil {
+			mirror.lease.End(now)
+		}
+		return !remains
+	})
+	for _, id := range slices.Sorted(maps.Keys(isInRegion)) {
+		if o.findMirror(id) != nil {
+			continue
+		}
+		added := &mirrorProgress{node: id, isInRegion: isInRegion[id]}
+		if o.format == formatReader {
+			added.lease = o.options.NewLease()
+			added.lease.Renew(now.Add(leaseTime), now) // The previous process may have granted one.
+		}
+		o.mirrors = append(o.mirrors, added)
 	}
+	if hadMirrors := o.hasMirrors.Swap(len(isInRegion) > 0); hadMirrors && len(isInRegion) == 0 {
+		o.id, o.firstIndex, o.batches = o.options.Random(), o.countBatches(), nil // A cursor would not show the entries that are not stored.
+	}
+}
+
+func (o *Outbox) findMirror(id shardmap.NodeID) *mirrorProgress {
+	if index := slices.IndexFunc(o.mirrors, func(mirror *mirrorProgress) bool { return mirror.node == id }); index >= 0 {
+		return o.mirrors[index]
+	}
+	return nil
 }
 
 // Append must be called before the store applies entries, so that the outbox is never behind a
 // version vector of the store.
-func (f *Outbox) Append(entries []stream.Entry) {
-	if !f.hasReaders.Load() {
+func (o *Outbox) Append(entries []stream.Entry) {
+	if !o.hasMirrors.Load() {
 		return
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.scratch = f.scratch[:0]
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
 	for index := range entries {
-		f.scratch = appendEntry(f.scratch, &entries[index])
+		o.encodeEntry(&entries[index])
 	}
-	f.appendBatch(f.scratch)
+	o.finishBatch()
 }
 
 // AppendPack is Append for the entries of a pack.
-func (f *Outbox) AppendPack(source pack.Pack) {
-	if !f.hasReaders.Load() {
+func (o *Outbox) AppendPack(source pack.Pack) {
+	if !o.hasMirrors.Load() {
 		return
 	}
-	var batch []byte
-	for entry, err := range source.Entries() {
-		if err != nil {
-			return // The store fails on the same entry.
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	collections, id := o.filter.Collections, o.id
+	if o.format == formatReader {
+		collections = schema.AllCollections()
+	}
+	for entry, err := range source.EntriesOf(collections) {
+		if err != nil || o.id != id { // The store fails on the same entry. A new selection leaves a gap.
+			break
 		}
-		batch = appendEntry(batch, &entry)
-		if len(batch) >= packBatchBytes || entry.Sequence == source.Through {
-			f.mutex.Lock()
-			f.appendBatch(batch)
-			f.mutex.Unlock()
-			batch = batch[:0]
+		o.encodeEntry(&entry)
+		if len(o.scratch) >= packBatchBytes {
+			o.finishBatch()
+			o.mutex.Unlock() // Live writes append in between.
+			runtime.Gosched()
+			o.mutex.Lock()
 		}
+	}
+	o.finishBatch()
+}
+
+func (o *Outbox) encodeEntry(entry *stream.Entry) {
+	if o.format == formatViewerCopy {
+		o.scratch = o.filter.appendEntry(o.scratch, entry)
+	} else {
+		o.scratch = (&pulledEntry{Entry: *entry}).appendTo(o.scratch, formatReader)
 	}
 }
 
-func (f *Outbox) appendBatch(batch []byte) {
-	f.batches, f.sizeBytes = append(f.batches, slices.Clone(batch)), f.sizeBytes+len(batch)+batchOverheadBytes
-	f.trimBatches(maxOutboxBytes)
-	close(f.appended)
-	f.appended = make(chan struct{})
-}
-
-func (f *Outbox) trimBatches(limitBytes int) {
-	for ; f.sizeBytes > limitBytes; f.firstIndex++ {
-		f.sizeBytes -= len(f.batches[0]) + batchOverheadBytes
-		f.batches[0], f.batches = nil, f.batches[1:]
-	}
-}
-
-func (f *Outbox) countBatches() uint64 { return f.firstIndex + uint64(len(f.batches)) }
-
-// ConfirmIdleReaders must precede the holding of a reply. A reader that has the whole outbox sends no pull that would release it.
-func (f *Outbox) ConfirmIdleReaders() {
-	if !f.hasReaders.Load() {
+// finishBatch appends the entries in scratch, if there are any.
+func (o *Outbox) finishBatch() {
+	if len(o.scratch) == 0 {
 		return
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, reader := range f.readers {
-		f.confirmProgress(reader)
+	now := o.options.Now()
+	o.batches = append(o.batches, batch{slices.Clone(o.scratch), o.endOffset, now})
+	o.endOffset += len(o.scratch) + batchOverheadBytes
+	if o.scratch = o.scratch[:0]; cap(o.scratch) > maxReplyBytes {
+		o.scratch = nil
 	}
+	for len(o.batches) > 0 && o.isOldestBatchDue(now) {
+		o.batches[0], o.batches, o.firstIndex = batch{}, o.batches[1:], o.firstIndex+1
+	}
+	if o.format == formatReader {
+		o.urgentCount = o.countBatches()
+	}
+	o.wakeDuePulls()
 }
 
-func (f *Outbox) confirmProgress(reader *readerProgress) {
-	switch now := time.Now(); {
-	case reader.servedAt.IsZero(): // It may still hold the state of the previous process.
-	case reader.processedCount >= f.countBatches():
-		reader.lease.Confirm(now.Add(time.Nanosecond), now)
-	case reader.processedCount >= reader.servedCount:
-		reader.lease.Confirm(reader.servedAt, now)
+func (o *Outbox) isOldestBatchDue(now time.Time) bool {
+	limitBytes := o.options.LimitBytes
+	if o.format == formatViewerCopy && now.Sub(o.batches[0].appendedAt) > viewerRetention {
+		limitBytes /= 16
 	}
+	return o.endOffset-o.batches[0].offset > limitBytes
 }
 
-// Serve answers the readers' pulls.
-func (f *Outbox) Serve(network *transport.Transport, source Source) {
-	slots := make(chan struct{}, maxConcurrentPulls)
-	network.Handle(methodPull, func(call *transport.Request) {
-		select {
-		case slots <- struct{}{}:
-		default:
-			call.ReplyError(fmt.Errorf("%d pulls are already in progress", maxConcurrentPulls))
-			return
+func (o *Outbox) countBatches() uint64 { return o.firstIndex + uint64(len(o.batches)) }
+
+// HastenDelivery follows the application of immediate writes on collections, and precedes the holding of their reply.
+// A mirror that has the whole outbox sends no pull that would confirm them.
+func (o *Outbox) HastenDelivery(collections schema.CollectionSet) {
+	if !o.hasMirrors.Load() {
+		return
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.format == formatReader || o.filter.Collections.Overlaps(collections) {
+		o.urgentCount = o.countBatches()
+		o.wakeDuePulls()
+		for _, mirror := range o.mirrors {
+			o.confirmProgress(mirror)
 		}
-		go func() {
-			defer func() { <-slots }()
-			if body, err := f.servePull(call.From, call.Body, source); err != nil {
-				call.ReplyError(err)
-			} else {
-				call.Reply(body)
-			}
-		}()
-	})
+	}
 }
 
-func (f *Outbox) servePull(from shardmap.NodeID, body []byte, source Source) ([]byte, error) {
-	request, err := decodePullRequest(body)
-	if err != nil {
-		return nil, err
+// CheckViewerCopy is storagenode.Options.CheckViewerCopy.
+func (o *Outbox) CheckViewerCopy(collections schema.CollectionSet, appliedAt time.Time) storageapi.ViewerCopyState {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if !o.filter.Collections.Overlaps(collections) {
+		return storageapi.ViewerCopyUnaffected
 	}
-	if request.outboxID != f.id {
-		request.batchIndex = 0
+	for _, mirror := range o.mirrors {
+		if hasWrite := !appliedAt.IsZero() && o.confirmProgress(mirror).After(appliedAt); mirror.isInRegion && !hasWrite {
+			return storageapi.ViewerCopyUnconfirmed
+		}
 	}
-	reader, appended, dueAt := f.recordProgress(from, request.batchIndex)
-	time.Sleep(time.Until(dueAt))
-	var reply pullReply
+	return storageapi.ViewerCopyConfirmed
+}
+
+// confirmProgress returns a time such that the mirror has every entry that was applied before it, up to this call.
+func (o *Outbox) confirmProgress(mirror *mirrorProgress) (asOf time.Time) {
+	now := o.options.Now()
 	switch {
-	case reader == nil:
-		return nil, fmt.Errorf("the shard map does not list %s as a reader of this node", from)
-	case request.waitTime == 0:
-		// Each vector is read last, so it covers the proof and the horizon.
-		for id, lag := range source.Lags() {
-			reply.proofs = append(reply.proofs, shardProof{id, lag, source.Store().Horizon(id), source.Store().Applied(id)})
-		}
-	case appended != nil:
-		select {
-		case <-appended:
-		case <-time.After(request.waitTime):
-		}
+	case mirror.servedAt.IsZero(), mirror.processedCount < mirror.servedCount: // At first it may still hold the state of the previous process.
+		return mirror.confirmedAsOf
+	case mirror.processedCount >= o.countBatches():
+		mirror.confirmedAsOf, asOf = now, now.Add(time.Nanosecond)
+	case mirror.servedAt.After(mirror.confirmedAsOf):
+		mirror.confirmedAsOf, asOf = mirror.servedAt, mirror.servedAt
+	default:
+		asOf = mirror.confirmedAsOf
 	}
-	batches, nextIndex, isComplete := f.readBatches(reader, request.batchIndex, len(reply.proofs) > 0)
-	if !isComplete {
-		reply.proofs = nil
+	if mirror.lease != nil {
+		mirror.lease.Confirm(asOf, now)
 	}
-	reply.next, reply.catalogVersion, reply.wallTime = cursor{f.id, nextIndex}, source.Store().Catalog().Version, source.Now()
-	return slices.Concat(slices.Insert(batches, 0, reply.encodeHeader())...), nil
-}
-
-// recordProgress also returns the earliest time for the reply and, if the reader is at the end of the outbox, the channel that signals a new batch.
-func (f *Outbox) recordProgress(id shardmap.NodeID, processedCount uint64) (reader *readerProgress, appended <-chan struct{}, dueAt time.Time) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	reader = f.readers[id]
-	if reader != nil {
-		reader.processedCount, dueAt = processedCount, reader.servedAt.Add(pullInterval)
-		f.confirmProgress(reader)
-	}
-	if processedCount >= f.countBatches() {
-		appended = f.appended
-	}
-	return reader, appended, dueAt
-}
-
-// readBatches returns the retained batches from startIndex on. If they include the last one, proofs in the same reply renew the reader's lease.
-func (f *Outbox) readBatches(reader *readerProgress, startIndex uint64, hasProofs bool) (batches [][]byte, nextIndex uint64, isComplete bool) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	nextIndex = min(max(startIndex, f.firstIndex), f.countBatches())
-	for sizeBytes := 0; nextIndex < f.countBatches() && sizeBytes < maxReplyBytes; nextIndex++ {
-		batch := f.batches[nextIndex-f.firstIndex]
-		batches, sizeBytes = append(batches, batch), sizeBytes+len(batch)
-	}
-	isComplete = nextIndex == f.countBatches()
-	if isComplete {
-		reader.servedAt, reader.servedCount = time.Now(), nextIndex
-	}
-	if isComplete && hasProofs {
-		reader.lease.Renew(reader.servedAt.Add(leaseTime), reader.servedAt)
-	}
-	return batches, nextIndex, isComplete
+	return asOf
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
-	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
@@ -18,135 +17,96 @@ import (
 	"github.com/feeddb/feeddb/internal/storagenode"
 )
 
-const (
-	pullTimeout           = 5 * time.Second
-	pullRetryInterval     = 100 * time.Millisecond
-	snapshotRetryInterval = time.Second
-)
+const snapshotRetryInterval = time.Second
 
-// puller is the state of the goroutine that reads the outbox.
-type puller struct {
-	*Follower
-	mapEpoch    uint64
-	cursor      cursor
-	nextProofAt time.Duration
-	reply       pullReply
+var errNoCapacity = errors.New("the node's memory or disk is nearly full")
+
+func (f *Follower) runPull(pull *Pull) {
+	err := f.pullOnce(pull)
+	if failure := f.store.Err(); failure != nil {
+		select {
+		case f.failed <- failure:
+		default:
+		}
+		return
+	}
+	if err == nil || f.ctx.Err() != nil {
+		return
+	}
+	if f.selection.IsEmpty() && f.link.Swap(&storageapi.PeerStatus{Node: string(pull.From)}).Reachable {
+		f.options.Logger.Warn("cannot follow the source", "source", pull.From, "error", err)
+	}
+	f.update(func(now time.Duration) { f.mirror.FailPull(pull, now) })
 }
 
-func (f *Follower) getSource() shardmap.NodeID {
-	self, _ := f.options.Meta.Current().Map.FindNode(f.options.Self)
-	return self.Source
-}
-
-func (f *Follower) runPulls() {
-	p := puller{Follower: f}
-	for f.ctx.Err() == nil {
-		source := f.getSource()
-		err := p.pullOnce(source)
-		if f.store.Err() != nil {
-			f.failed <- f.store.Err()
-			return
-		}
-		if err == nil || f.ctx.Err() != nil {
-			continue
-		}
-		if f.link.Swap(&storageapi.PeerStatus{Node: string(source)}).Reachable {
-			f.options.Logger.Warn("cannot follow the source", "source", source, "error", err)
-		}
-		concurrency.Sleep(f.ctx, pullRetryInterval)
-	}
-}
-
-func (p *puller) pullOnce(source shardmap.NodeID) error {
-	if epoch := p.options.Meta.Current().Map.Epoch; epoch != p.mapEpoch {
-		if err := p.followMap(); err != nil {
-			return err
-		}
-		p.mapEpoch = epoch
-	}
-	if source == "" {
-		return fmt.Errorf("the shard map gives %s no source", p.options.Self)
-	}
-	ctx, cancel := context.WithTimeout(p.ctx, pullTimeout)
+func (f *Follower) pullOnce(pull *Pull) error {
+	ctx, cancel := context.WithTimeout(f.ctx, PullTimeout)
 	defer cancel()
-	requestedAt := p.uptime.Elapsed()
-	request := pullRequest{p.cursor, max(0, p.nextProofAt-requestedAt)}
-	body, err := p.options.Transport.Call(ctx, source, transport.ClassReplication, methodPull, request.encode())
+	body, err := f.options.Transport.Call(ctx, pull.From, transport.ClassReplication, methodPull, pull.Body)
 	if err != nil {
 		return err
 	}
 	defer transport.Release(body)
-	if err := p.reply.decode(body); err != nil {
+	if err := pull.Decode(body); err != nil {
 		return err
 	}
-	if err := p.checkCatalog(source, p.reply.catalogVersion); err != nil {
+	if err := f.checkCatalog(pull.From, pull.CatalogVersion()); err != nil {
 		return err
 	}
-	if request.waitTime == 0 {
-		p.nextProofAt = requestedAt + proofInterval
-		p.adoptTime(&p.reply)
-		p.link.Store(&storageapi.PeerStatus{Node: string(source), Reachable: true, RoundTrip: p.uptime.Elapsed() - requestedAt})
+	f.adoptTime(&pull.reply)
+	if pull.asksForProofs {
+		f.link.Store(&storageapi.PeerStatus{Node: string(pull.From), Reachable: true, RoundTrip: f.uptime.Elapsed() - pull.requestedAt})
 	}
-	p.cursor = p.reply.next
-	return p.applyReply(&p.reply, requestedAt)
+	return f.applyReply(pull)
 }
 
 // checkCatalog asks the cache, because the store publishes a catalog before it has undone its evictions.
 func (f *Follower) checkCatalog(source shardmap.NodeID, sourceVersion uint64) error {
-	if version := f.options.Meta.Current().Catalog.Version; version < sourceVersion {
+	catalog := f.options.Meta.Current().Catalog
+	if catalog.Version < sourceVersion {
 		f.options.Meta.Refresh(source)
-		return fmt.Errorf("the source has catalog version %d, and this node has %d", sourceVersion, version)
+		return fmt.Errorf("the source has catalog version %d, and this node has %d", sourceVersion, catalog.Version)
 	}
+	f.store.SetCatalog(catalog) // A viewer copy's store follows the cache with a delay.
 	return nil
 }
 
 // adoptTime ignores a source that serves no shard, since it may have just started with a wrong clock.
+// A viewer copy serves only with a current source, so it ignores the others too.
 func (f *Follower) adoptTime(reply *pullReply) {
-	if len(reply.proofs) == 0 {
-		return
-	}
 	isConfirmed := slices.ContainsFunc(reply.proofs, func(proof shardProof) bool { return proof.lag <= stream.StaleAfter })
-	f.sourceTime.Store(&sourceTime{reply.wallTime.Add(-f.uptime.Elapsed()), isConfirmed})
+	switch {
+	case len(reply.proofs) == 0:
+	case isConfirmed || f.selection.IsEmpty():
+		f.sourceTime.Store(&sourceTime{reply.wallTime.Add(-f.uptime.Elapsed()), isConfirmed})
+	default:
+		f.sourceTime.Store(&sourceTime{start: f.sourceTime.Load().start})
+	}
 }
 
-func (f *Follower) applyReply(reply *pullReply, requestedAt time.Duration) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if err := f.applyEntries(reply.entries); err != nil || len(reply.proofs) == 0 {
+func (f *Follower) applyReply(pull *Pull) error {
+	f.storeMutex.Lock()
+	defer f.storeMutex.Unlock()
+	if err := f.applyEntries(func(now time.Duration) []stream.Entry { return f.mirror.ReceiveReply(pull, now) }); err != nil {
 		return err
 	}
-	var proven shard.Set
-	for _, proof := range reply.proofs {
-		proven.Add(proof.shard)
-		if state := f.shards[proof.shard]; state != nil && state.admitProof(proof, requestedAt) {
-			if err := f.store.Reclaim(proof.shard, proof.horizon); err != nil {
-				return err
-			}
+	var reclaims []Reclaim
+	f.update(func(now time.Duration) { reclaims = f.mirror.FinishPull(pull, now) })
+	for _, reclaim := range reclaims {
+		if err := f.store.Reclaim(reclaim.Shard, reclaim.Horizon); err != nil {
+			return err
 		}
 	}
-	for id, state := range f.shards {
-		if state != nil && state.phase == phaseServing && !proven.Contains(shard.ID(id)) {
-			state.phase = phaseUnproven // The source has taken the shard out of service.
-		}
-	}
-	f.publishFreshness()
-	f.lastProofAt.Store(int64(requestedAt))
-	concurrency.TrySend(f.snapshotSignal)
 	return nil
 }
 
-// applyEntries overwrites entries. The caller holds the mutex.
-func (f *Follower) applyEntries(entries []stream.Entry) error {
-	entries = slices.DeleteFunc(entries, func(entry stream.Entry) bool {
-		return f.shards[entry.Shard] == nil || !f.shards[entry.Shard].admitEntry(entry)
-	})
+// applyEntries applies what admit returns. The caller holds storeMutex.
+func (f *Follower) applyEntries(admit func(now time.Duration) []stream.Entry) error {
+	var entries []stream.Entry
+	f.update(func(now time.Duration) { entries = admit(now) })
 	err := f.store.Apply(entries)
 	if err != nil {
-		// The vectors of these shards are now ahead of the store.
-		for _, entry := range entries {
-			f.shards[entry.Shard].phase = phaseNeedsSnapshot
-		}
-		f.publishFreshness()
+		f.update(func(now time.Duration) { f.mirror.FailEntries(entries, now) })
 	}
 	f.appliedCount.Add(uint64(len(entries)))
 	return err
@@ -154,39 +114,38 @@ func (f *Follower) applyEntries(entries []stream.Entry) error {
 
 // runSnapshots installs one snapshot at a time.
 func (f *Follower) runSnapshots() {
-	for f.ctx.Err() == nil {
-		f.mutex.Lock()
-		index := slices.IndexFunc(f.shards[:], func(state *shardCopy) bool { return state != nil && state.phase == phaseNeedsSnapshot })
-		if index >= 0 {
-			*f.shards[index] = shardCopy{phase: phaseInstalling}
+	for waitForSignal(f.ctx, f.snapshotSignal) {
+		var id shard.ID
+		var source shardmap.NodeID
+		f.update(func(time.Duration) { id, source = f.mirror.BeginSnapshot() })
+		if source == "" {
+			continue
 		}
-		f.mutex.Unlock()
-		if index < 0 {
-			select {
-			case <-f.snapshotSignal:
-			case <-f.ctx.Done():
-			}
-		} else if err := errors.Join(f.installSnapshot(shard.ID(index)), f.followMap()); err != nil {
-			f.options.Logger.Warn("cannot copy a shard from the source", "shard", index, "error", err)
+		err := f.installSnapshot(id, source)
+		concurrency.TrySend(f.stateSignal) // The shard may have left the mirror meanwhile.
+		if err != nil && f.ctx.Err() == nil {
+			f.options.Logger.Warn("cannot copy a shard to the mirror", "shard", id, "source", source, "error", err)
 			concurrency.Sleep(f.ctx, snapshotRetryInterval)
 		}
 	}
 }
 
-func (f *Follower) installSnapshot(id shard.ID) error {
-	reader, writer := io.Pipe()
-	f.goroutines.Go(func() {
-		_, err := storagenode.DownloadSnapshot(f.ctx, f.options.Transport, f.getSource(), id, schema.CollectionSet{}, writer)
-		writer.CloseWithError(err)
-	})
-	vector, err := f.store.InstallSnapshot(id, reader)
-	reader.Close()
-
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if err != nil {
-		*f.shards[id] = shardCopy{phase: phaseNeedsSnapshot}
-		return err
+func (f *Follower) installSnapshot(id shard.ID, source shardmap.NodeID) error {
+	err := errNoCapacity
+	if f.mayInstall() {
+		reader, writer := io.Pipe()
+		f.goroutines.Go(func() {
+			_, err := storagenode.DownloadSnapshot(f.ctx, f.options.Transport, source, id, f.selection.Collections, writer)
+			writer.CloseWithError(err)
+		})
+		_, err = f.store.InstallSnapshot(id, reader)
+		reader.Close()
 	}
-	return f.applyEntries(f.shards[id].finishSnapshot(vector))
+	if err == nil {
+		f.snapshotCount.Add(1)
+	}
+	f.storeMutex.Lock()
+	defer f.storeMutex.Unlock()
+	applied := f.store.Applied(id)
+	return errors.Join(err, f.applyEntries(func(now time.Duration) []stream.Entry { return f.mirror.FinishSnapshot(id, applied, err == nil, now) }))
 }

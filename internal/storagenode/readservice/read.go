@@ -152,7 +152,7 @@ func (s *Service) runQuery(state *readState) error {
 		if !scope.Shards.Contains(shard.ForEntity(viewer.ID, s.ShardCount)) {
 			return nil
 		}
-		if err := s.readLists(state); err != nil {
+		if err := s.readLists(state, s.GetStore()); err != nil {
 			return err
 		}
 		scope.ViewerLists = append(scope.ViewerLists[:0], reply.ViewerLists...)
@@ -179,9 +179,9 @@ func isSparse(serving, requested shard.Set) bool {
 	return serving != requested && 2*serving.Len() <= requested.Len()
 }
 
-func (s *Service) readLists(state *readState) (err error) {
+func (s *Service) readLists(state *readState, source Store) (err error) {
 	viewer := &state.request.Viewer
-	state.reply.ViewerLists, err = s.GetStore().ReadLists(viewer.Collection, viewer.ID, viewer.Fields, state.reply.ViewerLists, state.beforeListLoad)
+	state.reply.ViewerLists, err = source.ReadLists(viewer.Collection, viewer.ID, viewer.Fields, state.reply.ViewerLists, state.beforeListLoad)
 	if state.isLoadingLists {
 		state.isLoadingLists = false
 		s.listLoadCount.Add(-1)

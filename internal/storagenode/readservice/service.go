@@ -51,8 +51,9 @@ type Replica interface {
 
 // Options are the dependencies of a Service.
 type Options struct {
-	Transport *transport.Transport
-	Replica   Replica
+	Transport  *transport.Transport
+	Replica    Replica
+	ViewerCopy ViewerCopy // Nil on a reader.
 	// GetStore returns the current store, which a replica replaces when it rebuilds.
 	GetStore   func() Store
 	ShardCount int
@@ -81,6 +82,7 @@ type Service struct {
 	standingQueue     standingQueueDetector
 	queueDelay        prometheus.Histogram
 	refusals          *prometheus.CounterVec
+	copyLookups       prometheus.Counter
 }
 
 type handlerFunc func(call, yieldFunc)
@@ -146,6 +148,10 @@ func Start(options Options) *Service {
 	s.handleRead(storageapi.MethodQuery, s.reads, s.queryHandler, maxInlineDelay)
 	s.Transport.HandleInParts(storageapi.MethodQueryFrame, s.handleQueryFrame)
 	s.handleRead(storageapi.MethodEntity, s.entityReads, s.handleEntity, 0) // Reads the disk.
+	if s.ViewerCopy != nil {
+		s.copyLookups = metrics.NewCounter(prometheus.CounterOpts{Name: "feeddb_viewer_copy_lookups_total", Help: "Lookups that the viewer copy has answered."})
+		s.handleRead(storageapi.MethodCopyLookup, s.reads, s.handleCopyLookup, maxInlineDelay)
+	}
 	s.handleInspection(storageapi.MethodDigest, s.computeDigests)
 	s.handleInspection(storageapi.MethodStatus, s.getStatus)
 	s.Transport.Handle(storageapi.MethodHealth, func(request *transport.Request) {

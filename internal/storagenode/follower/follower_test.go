@@ -1,6 +1,10 @@
 package follower
 
 import (
+	"errors"
+	"iter"
+	"maps"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -8,17 +12,17 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/assertion"
-	"github.com/feeddb/feeddb/internal/cluster/meta"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/engine/crdt/crdttest"
 	"github.com/feeddb/feeddb/internal/engine/tier"
 	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/pack/packtest"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
-func newEntry(sequence uint64) stream.Entry {
-	return stream.Entry{Origin: 7, Sequence: sequence, Payload: []byte("op")}
+func newEntry(sequence uint64) pulledEntry {
+	return pulledEntry{Entry: stream.Entry{Origin: 7, Sequence: sequence, Payload: []byte("op")}}
 }
 
 func newProof(sequence uint64) shardProof {
@@ -69,40 +73,59 @@ func newPublisher() *tier.Publisher {
 	return tier.NewPublisher(tier.PublisherOptions{Wake: func() {}}, time.Now().Add(-time.Hour))
 }
 
-func TestOutboxExpandsAPack(t *testing.T) {
-	cache, err := meta.OpenCache(meta.CacheOptions{Directory: t.TempDir()})
+// fakeSource serves shard 0, with a proof of now.
+type fakeSource struct{ applied stream.Vector }
+
+func (s *fakeSource) Lags() iter.Seq2[shard.ID, time.Duration] {
+	return maps.All(map[shard.ID]time.Duration{0: 0})
+}
+func (s *fakeSource) Applied(shard.ID) stream.Vector { return s.applied }
+func (s *fakeSource) Horizon(shard.ID) time.Time     { return time.UnixMilli(0) }
+func (s *fakeSource) CatalogVersion() uint64         { return 0 }
+func (s *fakeSource) Now() time.Time                 { return time.UnixMilli(0) }
+
+func newReaderOutbox(publisher *tier.Publisher) *Outbox {
+	outbox := NewOutbox(OutboxOptions{Self: "source", NewLease: publisher.NewReaderLease, LimitBytes: MaxOutboxBytes, Now: time.Now, Random: rand.Uint64})
+	outbox.Configure(&shardmap.Map{Nodes: []shardmap.Node{{ID: "reader", Source: "source"}}}, Selection{})
+	return outbox
+}
+
+func pullAtOnce(t *testing.T, outbox *Outbox, from shardmap.NodeID, request pullRequest) (reply pullReply) {
+	t.Helper()
+	pull, err := outbox.BeginPull(from, request.encode(), func() {})
 	assertion.RequireNoError(t, err)
-	outbox, entries := NewOutbox("source", cache, newPublisher().NewReaderLease), packtest.SplitStreams(crdttest.NewGenerator(1, 1, 5).DrawEntries(10_000))[0]
-	outbox.setReaders([]shardmap.NodeID{"reader"})
+	body, err := outbox.FinishPull(pull, &fakeSource{})
+	assertion.RequireNoError(t, errors.Join(err, reply.decode(body)))
+	return reply
+}
+
+func TestOutboxExpandsAPack(t *testing.T) {
+	outbox, entries := newReaderOutbox(newPublisher()), packtest.SplitStreams(crdttest.NewGenerator(1, 1, 5).DrawEntries(10_000))[0]
 	outbox.AppendPack(packtest.BuildPack(t, entries))
-	var reply pullReply
-	err = reply.decode(slices.Concat(reply.encodeHeader(), slices.Concat(outbox.batches...)))
-	if err != nil || !reflect.DeepEqual(reply.entries, entries) {
-		t.Errorf("the outbox has %d entries (error %v), expected the pack's %d", len(reply.entries), err, len(entries))
+	reply := pullAtOnce(t, outbox, "reader", pullRequest{format: formatReader})
+	isEqual := func(pulled pulledEntry, entry stream.Entry) bool {
+		return reflect.DeepEqual(pulled, pulledEntry{Entry: entry})
+	}
+	if !slices.EqualFunc(reply.entries, entries, isEqual) {
+		t.Errorf("the outbox has %d entries, expected the pack's %d", len(reply.entries), len(entries))
 	}
 }
 
 func TestWriteReplyWaitsForReaderUntilItsLeaseEnds(t *testing.T) {
-	cache, err := meta.OpenCache(meta.CacheOptions{Directory: t.TempDir()})
-	if err != nil {
-		t.Fatal(err)
-	}
 	synctest.Test(t, func(t *testing.T) {
 		publisher := newPublisher()
-		outbox, sent := NewOutbox("source", cache, publisher.NewReaderLease), make(chan struct{}, 10)
-		outbox.setReaders([]shardmap.NodeID{"reader"})
+		outbox, sent := newReaderOutbox(publisher), make(chan struct{}, 10)
 		holdReply := func() {
-			outbox.ConfirmIdleReaders()
+			outbox.HastenDelivery(schema.AllCollections())
 			publisher.HoldReply(schema.AllCollections(), time.Now(), func() { sent <- struct{}{} }, time.Now())
 		}
 		write := func() {
-			outbox.Append([]stream.Entry{newEntry(1)})
+			outbox.Append([]stream.Entry{newEntry(1).Entry})
 			holdReply()
 		}
 		newPull := func(batchIndex uint64) func() {
 			return func() {
-				reader, _, _ := outbox.recordProgress("reader", batchIndex)
-				outbox.readBatches(reader, batchIndex, true)
+				pullAtOnce(t, outbox, "reader", pullRequest{format: formatReader, cursor: cursor{outbox.id, batchIndex}})
 			}
 		}
 		expireLease := func() {
@@ -118,7 +141,7 @@ func TestWriteReplyWaitsForReaderUntilItsLeaseEnds(t *testing.T) {
 			{holdReply, 3}, // A duplicate, which the reader has.
 			{write, 3}, {expireLease, 4},
 			{write, 5}, // The reader has stopped serving.
-			{newPull(2), 5}, {write, 5}, {func() { outbox.setReaders(nil) }, 6},
+			{newPull(2), 5}, {write, 5}, {func() { outbox.Configure(&shardmap.Map{}, Selection{}) }, 6},
 		} {
 			time.Sleep(time.Millisecond)
 			step.action()
@@ -131,8 +154,10 @@ func TestWriteReplyWaitsForReaderUntilItsLeaseEnds(t *testing.T) {
 }
 
 func FuzzDecoders(f *testing.F) {
-	f.Add(pullRequest{cursor{1, 2}, time.Millisecond}.encode())
-	f.Add(appendEntry((&pullReply{proofs: []shardProof{newProof(3)}}).encodeHeader(), new(newEntry(4))))
+	for _, format := range []pullFormat{formatReader, formatViewerCopy} {
+		f.Add((&pullRequest{format, cursor{1, 2}, time.Millisecond, 3, []shardPosition{{1, newProof(2).vector}}}).encode())
+		f.Add(new(newEntry(4)).appendTo((&pullReply{format: format, proofs: []shardProof{newProof(3)}}).encodeHeader(), format))
+	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if request, err := decodePullRequest(body); err == nil && request.waitTime > maxWaitTime {
 			t.Errorf("waitTime = %v, expected at most %v", request.waitTime, maxWaitTime)
@@ -143,7 +168,7 @@ func FuzzDecoders(f *testing.F) {
 		}
 		encoded := reply.encodeHeader()
 		for index := range reply.entries {
-			encoded = appendEntry(encoded, &reply.entries[index])
+			encoded = reply.entries[index].appendTo(encoded, reply.format)
 		}
 		if err := again.decode(encoded); err != nil || !reflect.DeepEqual(reply, again) {
 			t.Errorf("reply %+v decodes again to %+v (error: %v)", reply, again, err)

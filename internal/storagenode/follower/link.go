@@ -1,0 +1,122 @@
+package follower
+
+import (
+	"time"
+
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/shard"
+)
+
+const (
+	// PullTimeout bounds one call.
+	PullTimeout       = 5 * time.Second
+	pullRetryInterval = 100 * time.Millisecond
+	// failoverDelay is how late a proof of home may be. The rest of the lease suffices for a pull from a distant region.
+	failoverDelay = 100 * time.Millisecond
+	// lingerTime keeps a link to another region open between fences, and while home flaps.
+	lingerTime = 2 * time.Second
+)
+
+// link is the state of a mirror's pulls from one full replica. Those of the home region are always open.
+type link struct {
+	node      shardmap.NodeID
+	openUntil time.Duration
+	cursor    cursor
+	pull      *Pull // In flight, or nil.
+	retryAt   time.Duration
+	failedAt  time.Duration // When the last pull was sent, if it has failed. Otherwise -1.
+	// needsSearch makes the next pull send the mirror's positions.
+	needsSearch bool
+	// proofsRequiredAt is the start of the newest fence that waits for the link, or -1.
+	proofsRequiredAt time.Duration
+	nextProofAt      time.Duration
+	// current holds the shards that were current in the last proofs.
+	current shard.Set
+	// gapsSince holds the shards whose last proofs the mirror did not cover, with the time of the first.
+	gapsSince map[shard.ID]time.Duration
+}
+
+// Pull is a call that the driver makes. It passes the outcome to Mirror.ReceiveReply or Mirror.FailPull.
+type Pull struct {
+	From shardmap.NodeID
+	Body []byte
+
+	link          *link
+	requestedAt   time.Duration
+	asksForProofs bool
+	reply         pullReply
+}
+
+// CatalogVersion returns the version that the store needs for the entries of the reply.
+func (p *Pull) CatalogVersion() uint64 { return p.reply.catalogVersion }
+
+// Decode sets the reply, which aliases body.
+func (p *Pull) Decode(body []byte) error { return p.reply.decode(body) }
+
+func newLink(node shardmap.NodeID) *link {
+	return &link{node: node, openUntil: -1, failedAt: -1, proofsRequiredAt: -1, needsSearch: true, gapsSince: map[shard.ID]time.Duration{}}
+}
+
+func (l *link) keepOpen(now time.Duration) {
+	if now > l.openUntil && l.pull == nil { // The mirror has had the entries after cursor from another source.
+		l.cursor, l.needsSearch = cursor{}, true
+		clear(l.gapsSince)
+	}
+	l.openUntil = now + lingerTime
+}
+
+func (l *link) requireProofs(asOf, now time.Duration) {
+	l.keepOpen(now)
+	l.proofsRequiredAt = max(l.proofsRequiredAt, asOf)
+}
+
+func (l *link) hasFailedSince(start time.Duration) bool { return l.failedAt >= start }
+
+// getOverdueTime returns when the link counts as silent unless it has brought further proofs.
+func (l *link) getOverdueTime() time.Duration { return l.nextProofAt + failoverDelay }
+
+// isCurrentFor reports whether the link delivers current proofs for a shard, and all of its entries.
+func (l *link) isCurrentFor(id shard.ID, now time.Duration) bool {
+	_, hasGap := l.gapsSince[id]
+	return l.current.Contains(id) && !hasGap && now < l.getOverdueTime()
+}
+
+// getSearchDelay is longer once every gap has lasted, because a search reads the whole outbox.
+func (l *link) getSearchDelay(now time.Duration) time.Duration {
+	for _, since := range l.gapsSince {
+		if now-since < gapTimeout {
+			return pullRetryInterval
+		}
+	}
+	return lingerTime
+}
+
+// isPullDue reports whether to send a pull now. For a fence, that replaces one which waits at the source.
+func (l *link) isPullDue(now time.Duration) bool {
+	isFenced := l.proofsRequiredAt >= 0
+	if l.pull != nil {
+		return isFenced && !l.pull.asksForProofs
+	}
+	return now <= l.openUntil && (now >= l.retryAt || isFenced)
+}
+
+func (m *Mirror) startPull(l *link, now time.Duration) *Pull {
+	request := pullRequest{format: m.format, cursor: l.cursor, waitTime: max(0, l.nextProofAt-now), selectionKey: m.selection.Key}
+	if l.needsSearch || l.proofsRequiredAt >= 0 {
+		request.waitTime = 0
+	}
+	for _, state := range m.assigned {
+		if l.needsSearch && m.format == formatViewerCopy {
+			request.positions = append(request.positions, shardPosition{state.id, state.applied})
+		}
+	}
+	l.pull = &Pull{From: l.node, Body: request.encode(), link: l, requestedAt: now, asksForProofs: request.waitTime == 0}
+	return l.pull
+}
+
+// FailPull records that pull has no usable reply.
+func (m *Mirror) FailPull(pull *Pull, now time.Duration) {
+	if l := pull.link; l.pull == pull {
+		l.pull, l.failedAt, l.retryAt, l.needsSearch, l.current = nil, pull.requestedAt, now+pullRetryInterval, true, shard.Set{}
+	}
+}

@@ -1,0 +1,211 @@
+package follower
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/cluster/meta"
+	"github.com/feeddb/feeddb/internal/engine/store"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+	"github.com/feeddb/feeddb/internal/rpc/transport"
+)
+
+// reopenDelay follows a failure of the copy's store.
+const reopenDelay = 10 * time.Second
+
+// ViewerCopy runs a Follower on a storage node while that has log replicas and some collection has viewers.
+// All of its data can be copied again, so no failure of it stops the node. It is safe for concurrent use.
+type ViewerCopy struct {
+	// options.StoreOptions.Directory holds one store, which is named after its Selection.
+	options     Options
+	hasCapacity func() bool
+	current     atomic.Pointer[Follower]
+	latestState atomic.Pointer[meta.State]
+	stateSignal chan struct{}
+	fences      prometheus.Counter
+	// The counts of the followers that have been closed.
+	pastAppliedCount, pastSnapshotCount atomic.Uint64
+
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+// StartViewerCopy answers fences at once, and opens the copy in the background. It uses only the Directory and the MemoryLimitBytes of options.StoreOptions.
+// The copy installs snapshots only while hasCapacity reports that the node has room.
+func StartViewerCopy(options Options, hasCapacity func() bool, registry prometheus.Registerer) *ViewerCopy {
+	memoryBytes := options.StoreOptions.MemoryLimitBytes
+	options.StoreOptions = store.Options{ // The copy answers few lookups while its source is well, so its sets stay on disk.
+		Directory: options.StoreOptions.Directory, MemoryLimitBytes: memoryBytes / 8,
+		WriteBufferBytes: limitToShare(32<<20, memoryBytes, 128), ListCacheBytes: limitToShare(32<<20, memoryBytes, 128),
+		IdentityCacheBytes: limitToShare(8<<20, memoryBytes, 256), BlockCacheBytes: limitToShare(8<<20, memoryBytes, 256),
+	}
+	options.Logger = options.Logger.With("store", "viewer copy")
+	c := &ViewerCopy{options: options, hasCapacity: hasCapacity, stateSignal: make(chan struct{}, 1)}
+	c.registerMetrics(promauto.With(registry))
+	options.Meta.Subscribe(func(state *meta.State) {
+		c.latestState.Store(state)
+		concurrency.TrySend(c.stateSignal)
+	})
+	options.Transport.Handle(storageapi.MethodCopyFence, c.handleFence)
+	ctx, cancel := context.WithCancel(context.Background())
+	c.cancel = cancel
+	c.running.Go(func() { c.run(ctx) })
+	return c
+}
+
+func (c *ViewerCopy) run(ctx context.Context) {
+	for waitForSignal(ctx, c.stateSignal) {
+		if err := c.followSelection(ctx); err != nil {
+			c.options.Logger.Error("the viewer copy has failed, and will be opened again", "error", err, "delay", reopenDelay)
+			concurrency.Sleep(ctx, reopenDelay)
+			concurrency.TrySend(c.stateSignal)
+		}
+	}
+}
+
+// selectCollections returns the empty Selection if the node has no log replica.
+func (c *ViewerCopy) selectCollections(state *meta.State) Selection {
+	if state.Map.ListViewerCopyShards(c.options.Self).IsEmpty() {
+		return Selection{}
+	}
+	return SelectViewers(state.Catalog)
+}
+
+// followSelection deletes the stores of other selections, and runs the copy of the current one until that changes.
+func (c *ViewerCopy) followSelection(ctx context.Context) (err error) {
+	state, options := c.latestState.Load(), c.options
+	selection := c.selectCollections(state)
+	name := fmt.Sprintf("%016x", selection.Key)
+	if err := removeOtherEntries(options.StoreOptions.Directory, name); err != nil || selection.IsEmpty() {
+		return err
+	}
+	options.StoreOptions.Directory = filepath.Join(options.StoreOptions.Directory, name)
+	follower, err := openFollower(options, selection, state)
+	if err != nil {
+		return err
+	}
+	follower.mayInstall = c.hasCapacity
+	follower.start()
+	c.current.Store(follower)
+	for err == nil && ctx.Err() == nil && c.selectCollections(state) == selection {
+		follower.announceState(state)
+		select {
+		case <-c.stateSignal:
+			state = c.latestState.Load()
+		case err = <-follower.Failed():
+		case <-ctx.Done():
+		}
+	}
+	c.current.Store(nil)
+	concurrency.TrySend(c.stateSignal)
+	err = errors.Join(err, follower.Close())
+	c.pastAppliedCount.Add(follower.appliedCount.Load())
+	c.pastSnapshotCount.Add(follower.snapshotCount.Load())
+	return err
+}
+
+func removeOtherEntries(directory, keptName string) error {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		if entry.Name() != keptName {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+		}
+	}
+	return err
+}
+
+// handleFence replies at once without a follower, because the next one starts with a lapse.
+func (c *ViewerCopy) handleFence(call *transport.Request) {
+	c.fences.Inc()
+	fence := &CopyFence{Caller: call}
+	if err := fence.Decode(call.Body); err != nil {
+		call.ReplyError(err)
+	} else if follower := c.current.Load(); follower == nil {
+		replyToFence(fence)
+	} else {
+		follower.update(func(now time.Duration) {
+			if follower.mirror.BeginFence(fence, now); follower.ctx.Err() != nil {
+				follower.mirror.AbandonFences(now)
+			}
+		})
+	}
+}
+
+func replyToFence(fence *CopyFence) {
+	fence.Caller.(*transport.Request).Reply(new(storageapi.WriteReply).AppendTo(nil))
+}
+
+// FindViewers returns the store that serves the viewers of a collection in a shard, and the age of its proof. It returns nil if the copy is not current.
+func (c *ViewerCopy) FindViewers(collection schema.CollectionID, id shard.ID) (_ *store.Store, lag time.Duration) {
+	follower := c.current.Load()
+	if follower == nil || !follower.selection.Collections.Contains(collection) {
+		return nil, 0
+	}
+	lag, isServing := follower.getViewerLag(id)
+	if !isServing {
+		return nil, 0
+	}
+	return follower.store, lag
+}
+
+func (f *Follower) getViewerLag(id shard.ID) (lag time.Duration, isServing bool) {
+	lag, isServing = f.view.Load().GetViewerLag(id, f.uptime.Elapsed())
+	return lag, isServing && f.store.Err() == nil && !f.store.HasEarlyEvictions(f.Now())
+}
+
+// ListUnservedShards returns those that the node should copy, but for which it answers no lookup.
+func (c *ViewerCopy) ListUnservedShards() (unserved shard.Set) {
+	state, follower := c.latestState.Load(), c.current.Load()
+	selection := c.selectCollections(state)
+	if !selection.IsEmpty() {
+		unserved = state.Map.ListViewerCopyShards(c.options.Self)
+	}
+	if follower == nil || follower.selection != selection {
+		return unserved
+	}
+	for id := range unserved.All() {
+		if _, isServing := follower.getViewerLag(id); isServing {
+			unserved.Remove(id)
+		}
+	}
+	return unserved
+}
+
+func (c *ViewerCopy) registerMetrics(metrics promauto.Factory) {
+	addCounter := func(name, help string, past *atomic.Uint64, selectCount func(*Follower) *atomic.Uint64) {
+		metrics.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 {
+			count := past.Load()
+			if follower := c.current.Load(); follower != nil {
+				count += selectCount(follower).Load()
+			}
+			return float64(count)
+		})
+	}
+	addCounter("feeddb_viewer_copy_applied_entries_total", "Entries that the viewer copy has applied.", &c.pastAppliedCount, func(f *Follower) *atomic.Uint64 { return &f.appliedCount })
+	addCounter("feeddb_viewer_copy_snapshots_total", "Shards that the viewer copy has copied whole.", &c.pastSnapshotCount, func(f *Follower) *atomic.Uint64 { return &f.snapshotCount })
+	c.fences = metrics.NewCounter(prometheus.CounterOpts{Name: "feeddb_viewer_copy_fences_total", Help: "Immediate writes for which a router had to call the viewer copy."})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "feeddb_viewer_copy_unserved_shards", Help: "Shards of which the node should copy the viewers, but is not current."},
+		func() float64 { return float64(c.ListUnservedShards().Len()) })
+}
+
+// Close stops the copy, and saves its store.
+func (c *ViewerCopy) Close() error {
+	c.cancel()
+	c.running.Wait()
+	return nil
+}
