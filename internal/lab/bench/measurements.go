@@ -84,9 +84,11 @@ type LateAnswer struct {
 // measurements holds the raw results of a phase. Those of all endpoints and load generators are added up.
 type measurements struct {
 	Queries, SideQueries QueryCounts
-	Writes               WriteCounts
-	QueryLatency         histogram
-	SendDelay            histogram
+	// Feeds and FaultyRegionFeeds are counted only in a phase with phase.failedShards.
+	Feeds, FaultyRegionFeeds QueryCounts
+	Writes                   WriteCounts
+	QueryLatency             histogram
+	SendDelay                histogram
 	// WriteDelay is the time that write requests spent in the load generator.
 	WriteDelay    histogram
 	VisibilityLag histogram
@@ -143,6 +145,8 @@ func appendExamples(examples []string, messages ...string) []string {
 func (m *measurements) addFrom(other *measurements) {
 	m.Queries.addFrom(&other.Queries)
 	m.SideQueries.addFrom(&other.SideQueries)
+	m.Feeds.addFrom(&other.Feeds)
+	m.FaultyRegionFeeds.addFrom(&other.FaultyRegionFeeds)
 	m.Writes.Acknowledged += other.Writes.Acknowledged
 	m.Writes.Unacknowledged += other.Writes.Unacknowledged
 	m.Writes.Unsent += other.Writes.Unsent

@@ -147,8 +147,8 @@ func (t *trial) recordOutcome(w *worker, attempt *queryAttempt, isCorrect bool) 
 		if attempt.sendErr != nil && len(m.OtherErrors) < maxErrorExamples {
 			m.OtherErrors = appendExamples(m.OtherErrors, "query: "+attempt.sendErr.Error())
 		}
-		if expected := next.phase.expectedMissing; expected != nil && !slices.Equal(attempt.answer.MissingShards, expected[t.topology.Endpoints[endpoint].Region]) {
-			m.Causes[unexpectedShardsCause]++
+		if failed := next.phase.failedShards; failed != nil {
+			m.recordOutageAnswer(attempt, &counts, failed[t.topology.Endpoints[endpoint].Region])
 		}
 		if attempt.isSide {
 			m.SideQueries.addFrom(&counts)
@@ -156,6 +156,19 @@ func (t *trial) recordOutcome(w *worker, attempt *queryAttempt, isCorrect bool) 
 			m.recordQuery(t.topology.Endpoints[endpoint].Name, next, attempt, &counts)
 		}
 	})
+}
+
+// recordOutageAnswer takes the shards that have no replica within the deadline of the answer's region.
+func (m *measurements) recordOutageAnswer(attempt *queryAttempt, counts *QueryCounts, failedShards []int) {
+	if slices.ContainsFunc(attempt.answer.MissingShards, func(id int) bool { return !slices.Contains(failedShards, id) }) {
+		m.Causes[unexpectedShardsCause]++
+	}
+	if attempt.isSide || attempt.query.Kind != workload.QueryFeed {
+		return
+	}
+	if m.Feeds.addFrom(counts); len(failedShards) > 0 {
+		m.FaultyRegionFeeds.addFrom(counts)
+	}
 }
 
 func countIf(condition bool) int64 {

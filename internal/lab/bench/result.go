@@ -47,6 +47,9 @@ type PhaseResult struct {
 	Queries QueryCounts `json:"queries"`
 	// SideQueries are the off-standard queries that a scenario mixes into the standard ones.
 	SideQueries QueryCounts `json:"side_queries,omitzero"`
+	// Feeds counts those of an outage that no other region can cover in time, and FaultyRegionFeeds those in its region.
+	Feeds             QueryCounts `json:"feeds,omitzero"`
+	FaultyRegionFeeds QueryCounts `json:"faulty_region_feeds,omitzero"`
 	// ClientHedges counts the queries that were also sent to a second router.
 	ClientHedges    int64            `json:"client_hedges"`
 	QueryLatency    Percentiles      `json:"query_latency"`
@@ -96,6 +99,7 @@ func (s *session) buildPhaseResult(run *phaseRun, m *measurements) *PhaseResult 
 		Name: run.name, Start: run.start, Seconds: m.Seconds, QueryRate: run.queryRate, OpRate: run.opRate,
 		GoodRate: divide(float64(m.Queries.Good), m.Seconds),
 		Queries:  m.Queries, SideQueries: m.SideQueries, ClientHedges: m.ClientHedges, Causes: m.Causes, LateAnswers: m.LateAnswers, OmissionSamples: m.OmissionSamples,
+		Feeds: m.Feeds, FaultyRegionFeeds: m.FaultyRegionFeeds,
 		QueryLatency: m.QueryLatency.computePercentiles(), SendDelay: m.SendDelay.computePercentiles(), IdlePauses: m.IdlePauses.computePercentiles(),
 		Writes: m.Writes, VisibilityLag: m.VisibilityLag.computePercentiles(),
 		Servers: sumNodes(m.Nodes), Nodes: m.Nodes, GeneratorCores: m.GeneratorCores, Machine: m.Machine,

@@ -185,10 +185,11 @@ func newNodeScenario(name, summary string, inject, remove nodeFunc) scenario {
 		if s.topology.Endpoints[0].NearestRoundTrip < workload.Deadline {
 			return phases, nil
 		}
-		// No other region can answer in time, so the target's region must name exactly its shards.
+		// No other region can answer in time, so the target's region names its shards, unless the top tier proves them.
 		shards, err := s.cluster.listShards(ctx, target.ID)
 		outage := &phases[1]
-		outage.expectedMissing, outage.gates[0] = map[string][]int{target.Region: shards}, checkMissingShards
+		outage.failedShards, outage.gates[0] = map[string][]int{target.Region: shards}, checkMissingShards
+		outage.gates = append(outage.gates, checkCompleteFeeds)
 		phases[2].gates = phases[2].gates[1:]
 		return phases, err
 	}}

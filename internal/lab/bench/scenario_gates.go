@@ -14,8 +14,17 @@ var (
 )
 
 func checkCompleteShare(r *PhaseResult) Gate {
-	percent := computePercent(r.Queries.Offered-r.Queries.Incomplete-r.Queries.Failed-r.Queries.Unsent, r.Queries.Offered)
+	percent := r.Queries.computeCompletePercent()
 	return newGate("complete", percent >= minGoodPercent, "%.4f%% of answers have no missing shard, limit %v%%", percent, minGoodPercent)
+}
+
+func (c *QueryCounts) computeCompletePercent() float64 {
+	return computePercent(c.Offered-c.Incomplete-c.Failed-c.Unsent, c.Offered)
+}
+
+func checkCompleteFeeds(r *PhaseResult) Gate {
+	percent := r.Feeds.computeCompletePercent()
+	return newGate("complete_feeds", percent >= 99, "%.2f%%, limit 99%%; %.2f%% in the failed node's region", percent, r.FaultyRegionFeeds.computeCompletePercent())
 }
 
 func checkExtraCalls(r *PhaseResult) Gate {
@@ -76,7 +85,7 @@ func checkLateAfterOutage(r *PhaseResult) Gate {
 	return newGate("late_answers", count == 0, "%d, and %d that waited for a router that was not running", count, r.Causes[routerOutageCause])
 }
 
-// unexpectedShardsCause counts the answers that differ from phase.expectedMissing.
+// unexpectedShardsCause counts the answers that name a shard outside phase.failedShards.
 const unexpectedShardsCause = "unexpected_missing_shards"
 
 func checkMissingShards(r *PhaseResult) Gate {

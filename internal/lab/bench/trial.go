@@ -38,8 +38,8 @@ type phase struct {
 	sideShare     float64
 	// traceShare is the share of the other queries that ask for their calls. applyDefaults sets it.
 	traceShare float64
-	// expectedMissing, if set, gives the missing shards of every answer by region.
-	expectedMissing map[string][]int
+	// failedShards, if set, gives by region the only shards that an answer may name as missing.
+	failedShards map[string][]int
 	// maxDialCount, if positive, bounds the connections that each workerPool opens at a time. The wait of further requests counts as latency.
 	maxDialCount int
 	// measure, if set, adds figures to the result before the gates read it. It runs in the order of the phases.

@@ -129,6 +129,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{mutation.LoseRemoval, "kill-node", audit.Deletion},
 		{mutation.NeverAgeProof, "split-router", audit.LagBound},
 		{mutation.ReplyBeforeCopyHasWrite, "no-fault", audit.ReadYourWrites},
+		{mutation.SendNoCopyFence, "kill-node", audit.ReadYourWrites},
 		{mutation.NewBug("treat every write as eventual", "storagenode/writeframe.go", "if frame.IsEventual ||", "if true ||"), "no-fault", audit.ReadYourWrites},
 	} {
 		t.Run(testCase.bug.Name, func(t *testing.T) {

@@ -97,7 +97,10 @@ func (c *faultCase) runPhases(t *testing.T) (during, after outcomes) {
 }
 
 func (c *faultCase) runSeed(t *testing.T, seed uint64) (during, after outcomes) {
-	m := newModel(t, seed, []int{c.nodeCount, c.nodeCount, c.nodeCount}, distantRoundTrips)
+	return c.runOnModel(newModel(t, seed, []int{c.nodeCount, c.nodeCount, c.nodeCount}, distantRoundTrips))
+}
+
+func (c *faultCase) runOnModel(m *model) (during, after outcomes) {
 	callShare := 1 - matrixFeedShare + matrixFeedShare/float64(c.nodeCount)
 	m.read.Limit, m.feedShare, m.serviceTime = 5, matrixFeedShare, scaleDuration(time.Second, 0.7/matrixRate/callShare)
 	m.runQueries(matrixRate, matrixDuration/4)
@@ -120,12 +123,17 @@ func TestFaultsAtSeventyPercentOfCapacity(t *testing.T) {
 	for _, testCase := range faultCases {
 		during, after := testCase.runPhases(t)
 		t.Logf("%s: %v; %.2f%% of the feeds; then %.2f%%", testCase.name, during, 100*during.getCompleteFeedShare(), 100*after.getCompleteShare())
-		if during.getCompleteShare() < testCase.minShare || during.getCompleteFeedShare() < testCase.minFeedShare || during.blankFeeds > 0 || after.getCompleteShare() < 0.99 {
-			t.Errorf("%s: expected shares of %v and %v for feeds, no blank feed, and then 99%%", testCase.name, testCase.minShare, testCase.minFeedShare)
-		}
-		if err := during.checkLatency(); err != nil && testCase.name != lateFaultName {
-			t.Errorf("%s: %v", testCase.name, err)
-		}
+		testCase.checkOutcomes(t, during, after)
+	}
+}
+
+func (c *faultCase) checkOutcomes(t *testing.T, during, after outcomes) {
+	t.Helper()
+	if during.getCompleteShare() < c.minShare || during.getCompleteFeedShare() < c.minFeedShare || during.blankFeeds > 0 || after.getCompleteShare() < 0.99 {
+		t.Errorf("%s: expected shares of %v and %v for feeds, no blank feed, and then 99%%", c.name, c.minShare, c.minFeedShare)
+	}
+	if err := during.checkLatency(); err != nil && c.name != lateFaultName {
+		t.Errorf("%s: %v", c.name, err)
 	}
 }
 

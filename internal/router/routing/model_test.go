@@ -34,6 +34,7 @@ type modelNode struct {
 	shards, stale, catchingUp shard.Set
 	roundTrip                 time.Duration
 	isKilled                  bool
+	lacksCopy                 bool      // Its viewer copy is not current.
 	silentUntil               time.Time // Requests that arrive earlier are answered then.
 	refusal                   storageapi.Refusal
 	lag                       time.Duration
@@ -79,7 +80,7 @@ type outcomes struct {
 	feeds, completeFeeds, blankFeeds                      int // Of the queries with a viewer.
 	calls                                                 [PurposeRefetch + 1]int
 	maxLatency                                            time.Duration
-	delegatedCalls                                        int
+	delegatedCalls, copyLookups, remoteLookups            int
 	good, remoteCalls, divertedLookups                    int // A good answer is complete, and leaves within queryTimeout + 1 ms.
 }
 
@@ -105,6 +106,7 @@ type model struct {
 	events  eventHeap
 	random  *rand.Rand
 	tracker *Tracker
+	layout  *shardmap.Map
 	nodes   map[shardmap.NodeID]*modelNode
 	hits    []query.Hit
 	seen    query.KeyList // Every viewer's list, which queries exclude.
@@ -178,6 +180,7 @@ func newModel(t testing.TB, seed uint64, nodesPerRegion []int, roundTrips []time
 			shardMap.Nodes = append(shardMap.Nodes, shardmap.Node{ID: id, Region: region})
 		}
 	}
+	m.layout = shardMap
 	m.tracker.SetMap(shardMap)
 	m.repeat(TickInterval, m.tick)
 	m.runFor(3 * time.Second)
@@ -333,6 +336,8 @@ func (m *model) sendCall(q *modelQuery, call Call) {
 	m.calls[call.Purpose]++
 	incrementIf(&m.remoteCalls, call.RoundTrip > 0)
 	incrementIf(&m.divertedLookups, call.RoundTrip > 0 && call.IsLookup && call.Purpose != PurposeHedge)
+	incrementIf(&m.copyLookups, call.IsCopyLookup)
+	incrementIf(&m.remoteLookups, call.RoundTrip > 0 && call.IsLookup)
 	deliver := func(at time.Time, observe, handle func()) {
 		m.scheduleAt(at, func() {
 			observe()
@@ -396,6 +401,9 @@ func (m *model) combineResponsiveNodes(region *region) *modelNode {
 func (m *model) computeReply(node *modelNode, q *modelQuery, call *Call) *storageapi.QueryReply {
 	if node.refusal != storageapi.RefusalNone {
 		return &storageapi.QueryReply{Refusal: node.refusal}
+	}
+	if call.IsCopyLookup {
+		return m.computeCopyReply(node, call)
 	}
 	if call.Peer.IsRelay {
 		node = m.combineResponsiveNodes(call.Peer.region)

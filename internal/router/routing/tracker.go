@@ -184,6 +184,7 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []Probe) {
 	t.updateSlowdown(now)
 	t.adjustLimits(elapsed)
 	t.updateDivertedShares()
+	t.viewerCopies.endTick(t.peers)
 	t.isRerouting, t.relayCount = false, 0
 	for _, peer := range t.probed {
 		if wasPaused {

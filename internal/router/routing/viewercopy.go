@@ -17,14 +17,21 @@ import (
 // The copy returns no hits, so the viewer's shard needs another source: the top tier, or a replica. The lists belong to that
 // shard. If it ends up missing, everything that was found with them is discarded.
 
-// copyRefusalTime is how long a copy is not asked for a shard that it did not serve.
-const copyRefusalTime = 250 * time.Millisecond
+const (
+	// copyRefusalTime is how long a copy is not asked for a shard that it did not serve.
+	copyRefusalTime = 250 * time.Millisecond
+	// All lookups of a failed node could overload the node with its copy. So that one takes a falling share of them while
+	// its calls wait between these times longer than those of the region's median node, if another region can take the rest.
+	minCopyQueueDelay = 2 * time.Millisecond
+	maxCopyQueueDelay = 6 * time.Millisecond
+)
 
 // viewerCopies is what a Tracker knows about the home region's copies. It is guarded by Tracker.mutex.
 type viewerCopies struct {
 	holders      []*Peer // Indexed by shard. An element is nil if the shard has no copy.
 	refused      shard.Set
 	refusedUntil time.Time
+	usualDelay   time.Duration // The median of the home nodes' meanDelay, or 0 if only one is reachable.
 }
 
 // assignViewerCopies follows the assignment of Tracker.peers.
@@ -36,6 +43,24 @@ func (t *Tracker) assignViewerCopies(shardMap *shardmap.Map) {
 			t.viewerCopies.holders[id] = t.findPeer(replicas.Log[region])
 		}
 	}
+}
+
+func (c *viewerCopies) endTick(peers []*Peer) {
+	delays := make([]time.Duration, 0, 64)
+	for _, peer := range peers {
+		if peer.region.isHome && !peer.isUnreachable {
+			delays = append(delays, peer.meanDelay)
+		}
+	}
+	if c.usualDelay = 0; len(delays) > 1 {
+		c.usualDelay = findLowerMedian(delays)
+	}
+}
+
+// hasSpareTime reports whether the read is among those that holder takes without forming a queue.
+func (s *scheduler) hasSpareTime(holder *Peer) bool {
+	excess := holder.meanDelay - s.tracker.viewerCopies.usualDelay
+	return excess <= maxCopyQueueDelay-scaleDuration(maxCopyQueueDelay-minCopyQueueDelay, s.random)
 }
 
 func (c *viewerCopies) recordReply(call *Call, reply *storageapi.QueryReply, now time.Time) {
@@ -61,6 +86,8 @@ func (s *scheduler) chooseViewerCopy(how dispatch) *Peer {
 		return nil
 	case s.prefersHomeReplica(holder, how), !s.hasOtherSourceOfViewerShard():
 		return nil
+	case how.purpose != PurposeHedge && !s.hasSpareTime(holder) && s.canReachRemoteReplica():
+		return nil
 	default:
 		return holder
 	}
@@ -69,7 +96,7 @@ func (s *scheduler) chooseViewerCopy(how dispatch) *Peer {
 // prefersHomeReplica reports whether the viewer's node or one of its readers takes the lookup.
 // One that is slow leaves its share to holder, provided that the lookup needs no hits from it.
 func (s *scheduler) prefersHomeReplica(holder *Peer, how dispatch) bool {
-	isCopyAsGood := s.mayBeProven() && s.random < holder.getPreferredShare(s.now)
+	isCopyAsGood := s.mayBeProven() && s.random < holder.getPreferredShare(s.now) && s.hasSpareTime(holder)
 	return slices.ContainsFunc(holder.region.peersByShard[s.ViewerShard], func(peer *Peer) bool {
 		offered := s.getOfferedShards(peer, tierCurrent)
 		if offered == nil || s.removeAsked(shard.SetOf(s.ViewerShard).Intersect(*offered), peer, how.mayRepeat).IsEmpty() {

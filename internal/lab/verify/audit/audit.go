@@ -56,7 +56,7 @@ func CheckHistory(recorded *history.History) *Report {
 		a.checkRead(event)
 	}
 	a.checkLifecycle(exchanges)
-	a.checkWeights(exchanges)
+	a.checkHides(exchanges, a.checkWeights(exchanges))
 	if a.report.Results[Recovery].ViolationCount == 0 { // A run ends at such a failure, without final reads.
 		a.checkFinalStates()
 	}

@@ -37,6 +37,11 @@ func (t *timeline) isHealthy(region string, start, end time.Duration) bool {
 	return slices.Contains(t.getExpectation(start-detectionTime, end).Healthy, region)
 }
 
+// keepsLookupsInRegion reports whether one of the two copies of each viewer in region could answer from start until end.
+func (t *timeline) keepsLookupsInRegion(region string, start, end time.Duration) bool {
+	return t.isHealthy(region, start, end) || slices.Contains(t.getExpectation(start, end).OneNodeAway, region)
+}
+
 // isRouterRunning reports whether every condition during an exchange expects its router to answer.
 func (t *timeline) isRouterRunning(event *history.Event) bool {
 	first := t.findCondition(event.Start)

@@ -32,7 +32,7 @@ type weightsOp struct {
 // weightsHistory holds the distinct ops of each entity, in the order of their tokens.
 type weightsHistory map[string][]*weightsOp
 
-func (a *auditor) checkWeights(exchanges map[history.Kind][]*history.Event) {
+func (a *auditor) checkWeights(exchanges map[history.Kind][]*history.Event) weightsHistory {
 	opsByID := weightsHistory{}
 	for _, event := range exchanges[history.KindWriteWeights] {
 		var request struct{ Ops []*weightsOp }
@@ -59,6 +59,17 @@ func (a *auditor) checkWeights(exchanges map[history.Kind][]*history.Event) {
 			a.checkWeightedPage(r, opsByID)
 		}
 	}
+	return opsByID
+}
+
+// listItems returns the upload of each item.
+func (h weightsHistory) listItems() (items []*weightsOp) {
+	for _, ops := range h {
+		if ops[0].Set.Topics != nil {
+			items = append(items, ops[0])
+		}
+	}
+	return items
 }
 
 func (h weightsHistory) addAttempt(sent *weightsOp, event *history.Event) {
@@ -117,11 +128,11 @@ func (a *auditor) checkWeightedPage(r *read, opsByID weightsHistory) {
 		possible = []map[string]float64{nil}
 	}
 	var items []*weightsOp
-	for id, ops := range opsByID {
-		if isItem := ops[0].Set.Topics != nil; isItem && !ops[0].isSettled(r.Event) {
+	for _, item := range opsByID.listItems() {
+		if !item.isSettled(r.Event) {
 			return
-		} else if isItem && !r.isMissing(a.computeShard(id)) {
-			items = append(items, ops[0])
+		} else if !r.isMissing(a.computeShard(item.ID)) {
+			items = append(items, item)
 		}
 	}
 	if possible == nil || len(r.StaleShards) > 0 {

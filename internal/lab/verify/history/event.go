@@ -71,6 +71,8 @@ type Expectation struct {
 	Writable  []string `json:"writable,omitempty"`  // Every shard has a reachable acknowledging pair.
 	NoLeader  []string `json:"no_leader,omitempty"` // No schema leader with a quorum is reachable.
 	Healthy   []string `json:"healthy,omitempty"`   // There is no fault except clock skew.
+	// OneNodeAway means that the only fault is one storage node that is dead or paused, so that its viewers are read from their copy.
+	OneNodeAway []string `json:"one_node_away,omitempty"`
 }
 
 // Convergence is the result of polling the replicas' digests.

@@ -12,7 +12,7 @@ func killNode(d *driver) { killAndRestart(d, d.pickNode(anyRegion, roleStorage).
 func killLeader(d *driver) { killAndRestart(d, d.members.Leader) }
 
 func killAndRestart(d *driver, id string) {
-	d.killNodes(expectCurrent(), id)
+	d.killNodes(expectOneNodeAway(), id)
 	d.sleepPastStalenessBound()
 	d.restartNodes(expectCurrent(), id)
 	d.sleepBetween(2, 4)
@@ -39,7 +39,7 @@ func crashRepeatedly(d *driver) {
 }
 
 func pauseNode(d *driver) {
-	pauseAndResume(d, d.pickNode(anyRegion, roleStorage).ID, expectCurrent(), expectAvailable())
+	pauseAndResume(d, d.pickNode(anyRegion, roleStorage).ID, expectOneNodeAway(), expectAvailable())
 }
 
 func pauseRouter(d *driver) {

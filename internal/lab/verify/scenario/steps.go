@@ -39,6 +39,12 @@ func expectCurrent() history.Expectation {
 	return expectation
 }
 
+func expectOneNodeAway() history.Expectation {
+	expectation := expectCurrent()
+	expectation.OneNodeAway = allRegions
+	return expectation
+}
+
 func expectHealthy() history.Expectation {
 	expectation := expectCurrent()
 	expectation.Healthy = allRegions

@@ -51,6 +51,7 @@ type Clients struct {
 	// writeGate is held for reading during each write, and for writing while writes are paused.
 	writeGate         sync.RWMutex
 	schemaChangeCount atomic.Int64
+	hidingViewerCount atomic.Int64
 }
 
 // NewClients creates a collection with a new name, and waits until every router has it.
@@ -74,6 +75,9 @@ func NewClients(ctx context.Context, connection *Connection, recorder *history.R
 	}
 	if err := c.createWeightedItems(ctx); err != nil {
 		return nil, fmt.Errorf("create collection %s: %w", c.getWeightsCollection(), err)
+	}
+	if err := c.createViewers(ctx); err != nil {
+		return nil, fmt.Errorf("create collection %s: %w", c.getViewerCollection(), err)
 	}
 	return c, nil
 }
@@ -114,6 +118,7 @@ func (c *Clients) Start(ctx context.Context) (stop func()) {
 	startClients(1, 3*readInterval, c.exerciseWeights)
 	startClients(1, 3*readInterval, c.countEntities)
 	startClients(1, 3*readInterval, c.searchTitles)
+	startClients(1, hideInterval, c.hideItems)
 	return func() {
 		cancel()
 		clients.Wait()

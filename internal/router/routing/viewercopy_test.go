@@ -1,0 +1,111 @@
+package routing
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+)
+
+// addViewerCopies puts the copy of each home node's viewers on the next node.
+func (m *model) addViewerCopies(nodeCount int) *model {
+	m.layout.Regions, m.read.HasViewerCopy = []string{"a"}, true
+	for id := range m.layout.Shards {
+		m.layout.Shards[id].Log = []shardmap.NodeID{shardmap.NodeID(fmt.Sprintf("a%03d", (id+1)%nodeCount))}
+	}
+	m.tracker.SetMap(m.layout)
+	return m
+}
+
+func (m *model) computeCopyReply(node *modelNode, call *Call) *storageapi.QueryReply {
+	if node.lacksCopy {
+		return &storageapi.QueryReply{}
+	}
+	return &storageapi.QueryReply{Coverage: stream.Coverage{Serving: call.Shards, MaxLag: node.lag}, ViewerLists: []query.KeyList{m.seen}}
+}
+
+// newCopyModel has 4 nodes a region, and only feeds.
+func newCopyModel(t *testing.T, roundTrips []time.Duration) *model {
+	m := newModel(t, 1, []int{4, 4, 4}, roundTrips).addViewerCopies(4)
+	m.feedShare, m.read.ViewerRequired = 1, true
+	m.runQueries(500, time.Second)
+	if m.copyLookups > 0 {
+		t.Fatalf("%d lookups went to a copy with no fault", m.copyLookups)
+	}
+	return m
+}
+
+var homeNodeFaults = map[string]func(*model){
+	"killed":      func(m *model) { m.nodes["a001"].isKilled = true },
+	"paused":      func(m *model) { m.nodes["a001"].silentUntil = m.now.Add(time.Hour) },
+	"slow":        func(m *model) { m.nodes["a001"].roundTrip = 55 * ms },
+	"catching up": func(m *model) { m.nodes["a001"].catchingUp = m.nodes["a001"].shards },
+}
+
+func TestLookupsStayInTheRegionWithOneFaultyNode(t *testing.T) {
+	for name, inject := range homeNodeFaults {
+		for _, testCase := range []struct {
+			roundTrips       []time.Duration
+			hasUnprovenFeeds bool
+		}{{farRoundTrips, false}, {nearRoundTrips, false}, {nearRoundTrips, true}} {
+			m := newCopyModel(t, testCase.roundTrips)
+			m.hasUnprovenFeeds = testCase.hasUnprovenFeeds
+			inject(m)
+			if result := m.runQueries(500, time.Second); result.complete != result.queries || result.remoteLookups > 0 {
+				t.Errorf("%s, %+v: %v and %d remote lookups; expected complete answers and none", name, testCase, result, result.remoteLookups)
+			}
+		}
+	}
+}
+
+func TestLookupLeavesTheRegionWhenBothCopiesFail(t *testing.T) {
+	for name, inject := range map[string]func(*modelNode){
+		"killed":      func(node *modelNode) { node.isKilled = true },
+		"paused":      func(node *modelNode) { node.silentUntil = time.Unix(2e9, 0) },
+		"not current": func(node *modelNode) { node.lacksCopy = true },
+	} {
+		m := newCopyModel(t, nearRoundTrips)
+		m.nodes["a001"].isKilled = true
+		inject(m.nodes["a002"])
+		if result := m.runQueries(500, time.Second); result.complete != result.queries || result.remoteLookups == 0 {
+			t.Errorf("the copy is %s: %v and %d remote lookups; expected complete answers through another region", name, result, result.remoteLookups)
+		}
+	}
+}
+
+// The model checks that an answer without the viewer's shard is the page of empty lists.
+func TestCopiedListsAreNotUsedWithoutTheirShard(t *testing.T) {
+	for _, isRequired := range []bool{false, true} {
+		m := newCopyModel(t, farRoundTrips)
+		m.nodes["a001"].isKilled, m.hasUnprovenFeeds, m.read.ViewerRequired = true, true, isRequired
+		result := m.runQueries(500, time.Second)
+		if result.copyLookups == 0 || result.complete > 0 {
+			t.Errorf("required=%t: %v after %d lookups at the copy; expected some, and no complete answer", isRequired, result, result.copyLookups)
+		}
+		if expected := map[bool]int{true: result.copyLookups}[isRequired]; result.blank < expected || !isRequired && result.blank > 0 {
+			t.Errorf("required=%t: %d answers are blank, expected %d", isRequired, result.blank, expected)
+		}
+	}
+}
+
+func TestAnswerHasTheLagOfTheCopy(t *testing.T) {
+	m := newCopyModel(t, farRoundTrips)
+	m.nodes["a000"].isKilled, m.nodes["a001"].lag, m.viewerShardCount = true, 3*time.Second, 1
+	if result := m.runOneQuery(); result.IsDegraded() || result.MaxLag != 3*time.Second {
+		t.Errorf("the answer has reasons %b and a lag of %v, expected none and the copy's 3s", result.Reasons, result.MaxLag)
+	}
+}
+
+func TestFaultsWithViewerCopies(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range faultCases {
+		count := testCase.nodeCount
+		during, after := testCase.runOnModel(newModel(t, 1, []int{count, count, count}, distantRoundTrips).addViewerCopies(count))
+		t.Logf("%s: %v; %.2f%% of the feeds; %d lookups at a copy, %d remote", testCase.name, during, 100*during.getCompleteFeedShare(), during.copyLookups, during.remoteLookups)
+		testCase.checkOutcomes(t, during, after)
+	}
+}
