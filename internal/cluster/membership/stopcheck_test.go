@@ -23,6 +23,8 @@ func TestCheckStop(t *testing.T) {
 		{"a1", "b1", nil, "b1, which holds"},
 		{"a1", "a2", nil, "a2, which holds"},
 		{"a1", "c1", &report{}, "c1 is catching up or stale on 1"},
+		{"a1", "a2", &report{Current: healthy.Current, UnservedCopies: []shard.ID{1}}, "a2 has no current copy of the viewers of 1"},
+		{"a1", "b2", &report{Current: healthy.Current, UnservedCopies: []shard.ID{1}}, ""},
 		{"a1", "a3", &report{Avoided: []shardmap.NodeID{"a0"}}, "a3 still reads shards of a0"},
 		{"a1", "a3", &report{Avoided: []shardmap.NodeID{"a1"}}, ""},
 		{"a1", "b3", &report{Avoided: []shardmap.NodeID{"b0"}}, ""},

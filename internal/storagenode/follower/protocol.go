@@ -27,7 +27,7 @@ const (
 	maxWaitTime = 500 * time.Millisecond
 )
 
-// pullFormat is the first byte of both messages. docs/formats/replication.md gives the layouts.
+// pullFormat is the first byte of both messages. docs/formats/meta.md gives the layouts.
 type pullFormat byte
 
 const (

@@ -17,7 +17,10 @@ import (
 	"github.com/feeddb/feeddb/internal/storagenode"
 )
 
-const snapshotRetryInterval = time.Second
+const (
+	snapshotRetryInterval = time.Second
+	capacityRetryInterval = 30 * time.Second
+)
 
 var errNoCapacity = errors.New("the node's memory or disk is nearly full")
 
@@ -125,13 +128,17 @@ func (f *Follower) runSnapshots() {
 		concurrency.TrySend(f.stateSignal) // The shard may have left the mirror meanwhile.
 		if err != nil && f.ctx.Err() == nil {
 			f.options.Logger.Warn("cannot copy a shard to the mirror", "shard", id, "source", source, "error", err)
-			concurrency.Sleep(f.ctx, snapshotRetryInterval)
+			delay := snapshotRetryInterval
+			if errors.Is(err, errNoCapacity) {
+				delay = capacityRetryInterval
+			}
+			concurrency.Sleep(f.ctx, delay)
 		}
 	}
 }
 
 func (f *Follower) installSnapshot(id shard.ID, source shardmap.NodeID) error {
-	err := errNoCapacity
+	var err error
 	if f.mayInstall() {
 		reader, writer := io.Pipe()
 		f.goroutines.Go(func() {
@@ -140,6 +147,8 @@ func (f *Follower) installSnapshot(id shard.ID, source shardmap.NodeID) error {
 		})
 		_, err = f.store.InstallSnapshot(id, reader)
 		reader.Close()
+	} else if err = errNoCapacity; len(f.store.Applied(id)) > 0 { // It would keep purged entities.
+		err = errors.Join(err, f.store.DropShard(id))
 	}
 	if err == nil {
 		f.snapshotCount.Add(1)

@@ -1,0 +1,136 @@
+package follower
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/operation"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/replication/stream"
+	"github.com/feeddb/feeddb/internal/rpc/storageapi"
+)
+
+const itemsID, viewersID schema.CollectionID = 0, 1
+
+func newViewerCatalog() *schema.Catalog {
+	fields := []schema.Field{{Type: schema.TypeSet}, {Type: schema.TypeCounter}}
+	return &schema.Catalog{OpFormat: schema.LatestOpFormat, Collections: []*schema.Collection{
+		{ID: itemsID, Fields: fields, Profiles: []schema.RankProfile{{}}}, {ID: viewersID, Fields: fields}, {ID: 2, Fields: fields[1:]},
+	}}
+}
+
+func newViewerOutbox(limitBytes int, now func() time.Time) *Outbox {
+	outbox := NewOutbox(OutboxOptions{Self: "source", LimitBytes: limitBytes, Now: now, Random: rand.Uint64})
+	outbox.Configure(&shardmap.Map{Shards: []shardmap.Replicas{{Full: []shardmap.NodeID{"source"}, Log: []shardmap.NodeID{"copy"}}}}, SelectViewers(newViewerCatalog()))
+	return outbox
+}
+
+func newOpEntry(sequence uint64, collection schema.CollectionID, kind operation.Kind) stream.Entry {
+	op := operation.Op{Collection: collection, ID: []byte("id"), Changes: []operation.Change{{Kind: kind}}}
+	return stream.Entry{Origin: 7, Sequence: sequence, Payload: op.AppendTo(nil)}
+}
+
+func TestSelectionHasOnlyCollectionsOfViewers(t *testing.T) {
+	catalog := newViewerCatalog()
+	selection := SelectViewers(catalog)
+	if expected := (schema.CollectionSet{1 << viewersID}); selection.Collections != expected {
+		t.Errorf("the collections are %v, expected %v", selection.Collections, expected)
+	}
+	for name, change := range map[string]func(*schema.Catalog){
+		"another cluster":        func(c *schema.Catalog) { c.Secret[0]++ },
+		"a recreated collection": func(c *schema.Catalog) { c.Collections[viewersID].ClearedVersion++ },
+		"a node of 0.3.0":        func(c *schema.Catalog) { c.OpFormat = 3 },
+	} {
+		changed := newViewerCatalog()
+		if change(changed); SelectViewers(changed).Key == selection.Key {
+			t.Errorf("%s has the same key", name)
+		}
+	}
+}
+
+func TestOnlyImmediateWritesOfViewersWakeTheCopy(t *testing.T) {
+	now := time.Now()
+	outbox, wakeCount := newViewerOutbox(MaxOutboxBytes, func() time.Time { return now }), 0
+	request := pullRequest{format: formatViewerCopy, selectionKey: outbox.filter.Key, waitTime: proofInterval}
+	request.cursor = pullAtOnce(t, outbox, "copy", request).next
+	if _, err := outbox.BeginPull("copy", request.encode(), func() { wakeCount++ }); err != nil {
+		t.Fatal(err)
+	}
+	outbox.Append([]stream.Entry{newOpEntry(1, itemsID, operation.KindAdd), newOpEntry(2, viewersID, operation.KindIncrement)})
+	outbox.Append([]stream.Entry{newOpEntry(3, viewersID, operation.KindAdd), newOpEntry(4, itemsID, operation.KindIncrement)})
+	items, viewers := schema.CollectionSet{1 << itemsID}, schema.CollectionSet{1 << viewersID}
+	outbox.HastenDelivery(items)
+	if state := outbox.CheckViewerCopy(items, now); wakeCount != 0 || state != storageapi.ViewerCopyUnaffected {
+		t.Fatalf("an immediate write of items has caused %d wakeups, and has the state %d", wakeCount, state)
+	}
+	outbox.HastenDelivery(viewers)
+	if state := outbox.CheckViewerCopy(viewers, now); wakeCount != 1 || state != storageapi.ViewerCopyUnconfirmed {
+		t.Fatalf("an immediate write of viewers has caused %d wakeups, and has the state %d", wakeCount, state)
+	}
+
+	request.waitTime = 0
+	reply := pullAtOnce(t, outbox, "copy", request)
+	if entries := reply.entries; len(entries) != 2 || entries[0].omittedCount != 2 || len(entries[1].Payload) > 0 {
+		t.Fatalf("the entries are %+v, expected the third in place of the first three, and the fourth without its op", entries)
+	}
+	request.cursor = reply.next
+	pullAtOnce(t, outbox, "copy", request)
+	if state := outbox.CheckViewerCopy(viewers, now); state != storageapi.ViewerCopyConfirmed {
+		t.Errorf("the state is %d after the copy's acknowledgement", state)
+	}
+}
+
+func TestViewerOutboxKeepsLittleOfItsOldEntries(t *testing.T) {
+	now := time.Now()
+	outbox := newViewerOutbox(1<<20, func() time.Time { return now })
+	for sequence := range uint64(5000) {
+		outbox.Append([]stream.Entry{newOpEntry(sequence+1, viewersID, operation.KindAdd)})
+	}
+	if outbox.firstIndex != 0 {
+		t.Fatalf("the outbox has dropped %d recent batches below its limit", outbox.firstIndex)
+	}
+	now = now.Add(viewerRetention + 1)
+	outbox.Append([]stream.Entry{newOpEntry(5001, viewersID, operation.KindAdd)})
+	if sizeBytes := outbox.endOffset - outbox.batches[0].offset; sizeBytes > 1<<16 {
+		t.Errorf("the outbox keeps %d bytes of old batches, expected at most %d", sizeBytes, 1<<16)
+	}
+}
+
+// Home may have counted a write as delivered to the previous process, and acknowledge it after the start of this one.
+func TestRestartedCopyWaitsLongerForAnotherRegion(t *testing.T) {
+	for _, testCase := range []struct {
+		isFromHome bool
+		expected   time.Duration
+	}{{true, time.Second}, {false, maxAcknowledgementDelay + time.Second}} {
+		var lease viewerLease
+		lease.recordLoss(0)
+		now := proofInterval
+		for ; now < time.Minute; now += proofInterval {
+			lease.renew(500*time.Millisecond, now, now, testCase.isFromHome)
+			if _, isServing := lease.getLag(now); isServing {
+				break
+			}
+		}
+		if now != testCase.expected {
+			t.Errorf("isFromHome=%t: the copy serves from %v on, expected %v", testCase.isFromHome, now, testCase.expected)
+		}
+	}
+}
+
+func BenchmarkViewerOutboxAppend(b *testing.B) {
+	outbox, entries := newViewerOutbox(1<<20, time.Now), make([]stream.Entry, 100)
+	for index := range entries {
+		entries[index] = newOpEntry(0, itemsID, operation.KindIncrement)
+		if index < 13 {
+			entries[index] = newOpEntry(0, viewersID, operation.KindAdd)
+		}
+	}
+	for sequence := uint64(0); b.Loop(); outbox.Append(entries) {
+		for index := range entries {
+			sequence++
+			entries[index].Sequence = sequence
+		}
+	}
+}
