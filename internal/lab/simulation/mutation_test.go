@@ -71,7 +71,7 @@ var routingBugs = []plantedBug{
 		{File: "internal/replication/write.go", Old: "w.scheduleWrite(write.PushDelay)", New: "w.scheduleWrite(min(write.PushDelay, 1) * storageapi.MaxEventualRoundInterval)"},
 	}}, "push delay"},
 	{mutation.NewBug("check the connection only before the wait", "router/routing/writeframe.go", "!request.owner.IsAbandoned(now)", "true"), "abandonment"},
-	{mutation.NewBug("send no fence", "router/routing/writefence.go", "w.skipsFences || ", "true || "), "read your writes"},
+	{mutation.NewBug("send no fence", "router/routing/writefence.go", "w.addFencesAt(index, reply, false)", ""), "read your writes"},
 }
 
 // routingRuleBugs each remove one rule of the failover.
