@@ -9,5 +9,5 @@ var (
 	ProveTyposByExactRule = NewBug("prove a text_match by the rule of its exact words", "model/query/textmatch.go",
 		"if p.TextMatch.WidensMatches() {", "if false {")
 	LeaveQualityOutOfBounds = NewBug("leave the weight of a text_match out of the bounds", "engine/tier/search.go",
-		"s.scope.ComputeMaxBonus(s.plan))", "s.scope.ComputeMaxBonus(s.plan)-s.plan.TextMatch.Weight)")
+		"s.scope.ComputeMaxBonus(s.plan)", "s.scope.ComputeMaxBonus(s.plan) - s.plan.TextMatch.Weight")
 )
