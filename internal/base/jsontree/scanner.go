@@ -2,6 +2,7 @@ package jsontree
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"unicode/utf8"
 )
@@ -9,20 +10,88 @@ import (
 const (
 	// declined is the offset that the functions of this file return for a text that they leave to jsontext.
 	declined = -1
-	// maxScannedMembers bounds the comparisons with which scanObject looks for a duplicate key.
+	// maxScannedMembers bounds the comparisons with which isNewKey looks for a duplicate key.
 	maxScannedMembers = 32
 	eachByte          = 0x0101010101010101
 )
 
-// scanText is a faster tokenizeText for usual texts. It declines every invalid one, and those
-// with escape sequences or large objects. It never explains why, so jsontext words all errors.
+// scanText is a faster tokenizeText for usual texts. It declines every invalid one, and those with escape
+// sequences or large objects. It never explains why, so jsontext words all errors.
+//
+// It is one loop, because a call for each value cost more than scanning it. An open container's node holds the state of
+// its parent until it is closed: next is the parent's index, and end the hashes of the parent's keys so far.
 func (d *Document) scanText(maxDepth int) (isScanned bool) {
 	if d.hasEscapes || !utf8.Valid(d.text) {
 		return false
 	}
-	d.nodes = d.nodes[:0]
-	end := d.scanValue(skipSpace(d.text, 0), maxDepth)
-	return end != declined && skipSpace(d.text, end) == len(d.text)
+	const noParent = math.MaxUint32
+	text, nodes := d.text, d.nodes[:0]
+	var keyHashes uint32
+	parent, closer, offset := uint32(noParent), byte(0), 0
+	for {
+		// offset is before an element of the container at parent, or before the top-level value.
+		if closer == '}' {
+			if peekByte(text, offset) != '"' {
+				if offset = skipSpace(text, offset); peekByte(text, offset) != '"' {
+					return false
+				}
+			}
+			keyEnd := scanString(text, offset)
+			if keyEnd == declined {
+				return false
+			}
+			keyHash := uint32(1) << ((uint(keyEnd-offset)*9 + uint(text[offset+1])*9 + uint(text[keyEnd-2])) % 32)
+			if keyHashes&keyHash != 0 && !isNewKey(text, nodes, parent, text[offset:keyEnd]) {
+				return false
+			}
+			keyHashes |= keyHash
+			nodes = append(nodes, node{uint32(offset), uint32(keyEnd), uint32(len(nodes) + 1)})
+			if offset = keyEnd; peekByte(text, offset) != ':' {
+				if offset = skipSpace(text, offset); peekByte(text, offset) != ':' {
+					return false
+				}
+			}
+			offset++
+		}
+		if peekByte(text, offset) <= ' ' {
+			offset = skipSpace(text, offset)
+		}
+		switch first, start := peekByte(text, offset), offset; {
+		case first|0x20 == '{': // Or '['.
+			if maxDepth--; maxDepth < 0 {
+				return false
+			}
+			nodes = append(nodes, node{uint32(start), keyHashes, parent})
+			parent, closer, keyHashes = uint32(len(nodes)-1), first+2, 0
+			if offset = skipSpace(text, offset+1); peekByte(text, offset) != closer {
+				continue
+			}
+		case first == '"':
+			offset = scanString(text, start)
+			nodes = append(nodes, node{uint32(start), uint32(offset), uint32(len(nodes) + 1)})
+		default:
+			offset = scanLiteralOrNumber(text, start)
+			nodes = append(nodes, node{uint32(start), uint32(offset), uint32(len(nodes) + 1)})
+		}
+		// offset is after a value, or declined. Each pass closes one container.
+		for ; peekByte(text, offset) != ',' || parent == noParent; offset++ {
+			if offset = skipSpace(text, offset); parent == noParent {
+				d.nodes = nodes
+				return offset == len(text)
+			}
+			if separator := peekByte(text, offset); separator == ',' {
+				break
+			} else if separator != closer {
+				return false
+			}
+			closed := &nodes[parent]
+			parent, keyHashes, closed.next, closed.end = closed.next, closed.end, uint32(len(nodes)), uint32(offset+1)
+			if maxDepth++; parent != noParent {
+				closer = text[nodes[parent].start] + 2
+			}
+		}
+		offset++
+	}
 }
 
 // peekByte returns 0, which no token contains, at the end of text.
@@ -41,88 +110,28 @@ func skipSpace(text []byte, offset int) int {
 	return offset
 }
 
-// scanValue adds the nodes of the value at start, which may have depth levels of containers, and returns its end.
-func (d *Document) scanValue(start, depth int) (end int) {
-	index := len(d.nodes)
-	d.nodes = append(d.nodes, node{start: uint32(start)})
-	switch first := peekByte(d.text, start); {
-	case first == '"':
-		end = scanString(d.text, start)
-	case first == '{' && depth > 0:
-		end = d.scanObject(skipSpace(d.text, start+1), depth-1)
-	case first == '[' && depth > 0:
-		end = d.scanArray(skipSpace(d.text, start+1), depth-1)
-	case first >= 'a':
-		end = scanLiteral(d.text, start)
-	default:
-		end = scanNumber(d.text, start)
-	}
-	d.nodes[index].end, d.nodes[index].next = uint32(end), uint32(len(d.nodes))
-	return end
-}
-
-func (d *Document) scanArray(offset, depth int) (end int) {
-	text := d.text
-	if peekByte(text, offset) == ']' {
-		return offset + 1
-	}
-	for ; ; offset = skipSpace(text, offset+1) {
-		offset = skipSpace(text, d.scanValue(offset, depth))
-		if separator := peekByte(text, offset); separator == ']' {
-			return offset + 1
-		} else if separator != ',' {
-			return declined
+// isNewKey reports whether the open object at index has few members, of which none has the quoted key.
+func isNewKey(text []byte, nodes []node, index uint32, key []byte) bool {
+	for count, keyIndex := 0, index+1; int(keyIndex) < len(nodes); count, keyIndex = count+1, nodes[keyIndex+1].next {
+		if other := nodes[keyIndex]; count == maxScannedMembers || string(text[other.start:other.end]) == string(key) {
+			return false
 		}
 	}
-}
-
-func (d *Document) scanObject(offset, depth int) (end int) {
-	text, firstKey, keyHashes := d.text, uint32(len(d.nodes)), uint64(0)
-	if peekByte(text, offset) == '}' {
-		return offset + 1
-	}
-	for count := 0; count < maxScannedMembers && peekByte(text, offset) == '"'; count++ {
-		keyEnd := scanString(text, offset)
-		colon := skipSpace(text, keyEnd)
-		if peekByte(text, colon) != ':' {
-			return declined
-		}
-		keyHash := uint64(1) << ((uint(keyEnd-offset)*5 + uint(text[offset+1])*3 + uint(text[keyEnd-2])) % 64)
-		if keyHashes&keyHash != 0 && d.hasKey(firstKey, text[offset:keyEnd]) {
-			return declined
-		}
-		keyHashes |= keyHash
-		d.addNode(offset, keyEnd)
-		offset = skipSpace(text, d.scanValue(skipSpace(text, colon+1), depth))
-		if separator := peekByte(text, offset); separator == '}' {
-			return offset + 1
-		} else if separator != ',' {
-			return declined
-		}
-		offset = skipSpace(text, offset+1)
-	}
-	return declined
-}
-
-// hasKey reports whether a member from the node at firstKey on has the quoted key.
-func (d *Document) hasKey(firstKey uint32, key []byte) bool {
-	for index := firstKey; int(index) < len(d.nodes); index = d.nodes[index+1].next {
-		if string(Value{d, index}.Raw()) == string(key) {
-			return true
-		}
-	}
-	return false
+	return true
 }
 
 // scanString requires a text without backslashes.
 func scanString(text []byte, start int) (end int) {
 	offset := start + 1
-	for ; offset+8 <= len(text); offset += 8 {
+	for ; uint(offset) < uint(len(text)) && len(text[offset:]) >= 8; offset += 8 {
 		word := binary.LittleEndian.Uint64(text[offset:])
-		// The lowest flag marks the first quote or control character.
-		if flags := ((word - ' '*eachByte) | (word ^ '"'*eachByte - eachByte)) &^ word & (0x80 * eachByte); flags != 0 {
-			offset += bits.TrailingZeros64(flags) / 8
-			break
+		// The lowest flag marks the first quote or control character: those are the bytes below '!' once a quote is a space.
+		if flags := (word ^ 2*eachByte - '!'*eachByte) &^ word & (0x80 * eachByte); flags != 0 {
+			position := bits.TrailingZeros64(flags) &^ 7
+			if byte(word>>(position%64)) != '"' {
+				return declined
+			}
+			return offset + position/8 + 1
 		}
 	}
 	for ; peekByte(text, offset) >= ' '; offset++ {
@@ -133,7 +142,10 @@ func scanString(text []byte, start int) (end int) {
 	return declined
 }
 
-func scanLiteral(text []byte, start int) (end int) {
+func scanLiteralOrNumber(text []byte, start int) (end int) {
+	if peekByte(text, start) < 'a' {
+		return scanNumber(text, start)
+	}
 	for _, literal := range [...]string{"true", "false", "null"} {
 		if end = start + len(literal); end <= len(text) && string(text[start:end]) == literal {
 			return end

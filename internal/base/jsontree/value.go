@@ -24,15 +24,57 @@ func (v Value) Kind() jsontext.Kind {
 	if v.document == nil {
 		return jsontext.KindNull
 	}
-	first := v.document.text[v.document.nodes[v.index].start]
-	if first == '-' || (first >= '0' && first <= '9') {
-		return jsontext.KindNumber
-	}
-	return jsontext.Kind(first)
+	return kindByFirstByte[v.document.text[v.document.nodes[v.index].start]]
 }
 
+var kindByFirstByte = func() (kinds [256]jsontext.Kind) {
+	for first := range kinds {
+		kinds[first] = jsontext.Kind(first)
+	}
+	for _, first := range "-0123456789" {
+		kinds[first] = jsontext.KindNumber
+	}
+	return kinds
+}()
+
 // IsPresent reports whether the value was given and is not null.
-func (v Value) IsPresent() bool { return v.Kind() != jsontext.KindNull }
+func (v Value) IsPresent() bool {
+	return v.document != nil && v.document.text[v.document.nodes[v.index].start] != 'n'
+}
+
+// GetPlainText is Text for a string in a text without escape sequences. For any other value it returns nil.
+// It is short enough to be inlined.
+func (v Value) GetPlainText() []byte {
+	if d := v.document; d != nil && !d.hasEscapes {
+		if node := d.nodes[v.index]; d.text[node.start] == '"' {
+			return d.text[node.start+1 : node.end-1 : node.end-1]
+		}
+	}
+	return nil
+}
+
+// GetDecimal returns a number as digits/10^scale, if it has no exponent and at most 15 digits. A float64 holds both parts exactly.
+func (v Value) GetDecimal() (digits int64, scale int, isShort bool) {
+	const maxDigitCount = 15
+	raw, sign := v.Raw(), int64(1)
+	if raw[0] == '-' {
+		raw, sign = raw[1:], -1
+	}
+	if len(raw) > maxDigitCount {
+		return 0, 0, false
+	}
+	for index, character := range raw {
+		switch {
+		case character-'0' <= 9:
+			digits = 10*digits + int64(character-'0')
+		case character == '.':
+			scale = len(raw) - 1 - index
+		default:
+			return 0, 0, false
+		}
+	}
+	return sign * digits, scale, digits != 0 || sign > 0 // An int64 has no negative zero.
+}
 
 // Text returns the content of a string. It allocates only if the string has an escape sequence.
 func (v Value) Text() []byte {
@@ -56,17 +98,40 @@ func (v Value) Elements(yield func(index int, element Value) bool) {
 
 // Members iterates over an object.
 func (v Value) Members(yield func(key []byte, value Value) bool) {
-	nodes := v.document.nodes
-	for key := v.index + 1; key < nodes[v.index].next; key = nodes[key+1].next {
-		if !yield(Value{v.document, key}.Text(), Value{v.document, key + 1}) {
+	for cursor := v.OpenMembers(); cursor.HasMember(); cursor.Advance() {
+		if !yield(cursor.Key().Text(), cursor.Value()) {
 			return
 		}
 	}
 }
 
+// MemberCursor is a position among the members of an object. A loop with one makes no call for each member.
+type MemberCursor struct {
+	document      *Document
+	keyIndex, end uint32
+}
+
+// OpenMembers returns a cursor at the first member of an object.
+func (v Value) OpenMembers() MemberCursor {
+	return MemberCursor{v.document, v.index + 1, v.document.nodes[v.index].next}
+}
+
+// HasMember is false after the last member.
+func (c *MemberCursor) HasMember() bool { return c.keyIndex < c.end }
+
+// Advance moves to the next member.
+func (c *MemberCursor) Advance() { c.keyIndex = c.document.nodes[c.keyIndex+1].next }
+
+// Key returns the name of the member, as a string.
+func (c *MemberCursor) Key() Value { return Value{c.document, c.keyIndex} }
+
+// Value returns the value of the member.
+func (c *MemberCursor) Value() Value { return Value{c.document, c.keyIndex + 1} }
+
 // Len counts the elements of an array.
 func (v Value) Len() (count int) {
-	for range v.Elements {
+	nodes := v.document.nodes
+	for child, end := v.index+1, nodes[v.index].next; child < end; child = nodes[child].next {
 		count++
 	}
 	return count

@@ -33,6 +33,9 @@ func NewKeyList(keys ...uint64) KeyList { return AppendKeys(make(KeyList, 0, 8*l
 
 // AppendKeys appends the list of the distinct keys to buffer. It reorders keys.
 func AppendKeys(buffer []byte, keys []uint64) KeyList {
+	if len(keys) == 1 {
+		return codec.AppendUint64(buffer, keys[0])
+	}
 	slices.Sort(keys)
 	for _, key := range slices.Compact(keys) {
 		buffer = codec.AppendUint64(buffer, key)

@@ -16,18 +16,20 @@ const oneConditionMessage = `a source with "field" requires exactly one of "in",
 func (p *QueryParser) readSources(list jsontree.Value) {
 	if p.hasElements(list, api.MaxConditions) {
 		for _, source := range list.Elements {
-			p.query.Plan.Sources = append(p.query.Plan.Sources, p.readSource(source))
+			sources := append(p.query.Plan.Sources, query.Source{})
+			p.readSource(&sources[len(sources)-1], source)
+			p.query.Plan.Sources = sources
 		}
 	}
 }
 
-func (p *QueryParser) readSource(value jsontree.Value) (source query.Source) {
+func (p *QueryParser) readSource(source *query.Source, value jsontree.Value) {
 	var field, in, inViewer, text, boost, name, maxHits jsontree.Value
 	var weighted weightedKeys
 	if !p.bindObject(value, optional("field", &field), optional("in", &in), optional("in_viewer", &inViewer), optional("text", &text),
 		optional("boost", &boost), optional("name", &name), optional("max_hits", &maxHits),
 		optional("weighted_by", &weighted.by), optional("weighted_by_viewer", &weighted.byViewer)) {
-		return source
+		return
 	}
 	if name.IsPresent() {
 		source.Name = p.readString(name, api.MaxSourceNameBytes)
@@ -45,13 +47,13 @@ func (p *QueryParser) readSource(value jsontree.Value) (source query.Source) {
 	}
 	switch hasCondition := in.IsPresent() || inViewer.IsPresent() || text.IsPresent(); {
 	case weighted.isPresent():
-		p.readWeightedSource(&source, value, field, weighted, hasCondition)
+		p.readWeightedSource(source, value, field, weighted, hasCondition)
 	case !field.IsPresent() && hasCondition:
 		p.failf(api.CodeMissingKey, value, `lacks the key "field", which "in", "in_viewer" and "text" require`)
 	case !field.IsPresent():
 		source.Operator = query.OperatorAll
 	case text.IsPresent() && !in.IsPresent() && !inViewer.IsPresent():
-		p.readTextSource(&source, field, text)
+		p.readTextSource(source, field, text)
 	case text.IsPresent() || in.IsPresent() == inViewer.IsPresent():
 		p.rejectf(api.CodeInvalidValue, value, "%s", oneConditionMessage)
 	case in.IsPresent():
@@ -59,7 +61,6 @@ func (p *QueryParser) readSource(value jsontree.Value) (source query.Source) {
 	default:
 		source.Condition = p.readViewerCondition(query.OperatorIn, field, inViewer)
 	}
-	return source
 }
 
 func (p *QueryParser) readListCondition(operator query.Operator, name, list jsontree.Value) query.Condition {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unsafe"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/jsontree"
@@ -92,19 +93,20 @@ func required(key string, target *jsontree.Value) binding { return binding{key, 
 
 // bindObject assigns the members of object to bindings, and reports whether no error is recorded.
 func (r *reader) bindObject(object jsontree.Value, bindings ...binding) bool {
-	if !r.expectKind(object, jsontext.KindBeginObject, "an object") {
-		return false
+	if object.Kind() != jsontext.KindBeginObject || r.err != nil {
+		return r.expectKind(object, jsontext.KindBeginObject, "an object")
 	}
-	for key, value := range object.Members {
-		index := 0
-		for index < len(bindings) && bindings[index].key != string(key) {
-			index++
+	for cursor, index := object.OpenMembers(), 0; cursor.HasMember(); cursor.Advance() {
+		key := cursor.Key().GetPlainText()
+		if key == nil {
+			key = cursor.Key().Text()
 		}
-		if index == len(bindings) {
-			r.failf(api.CodeUnknownField, value, "is an unknown key; expected one of %s", formatKeys(bindings))
+		if index = findBinding(bindings, key, index); index < 0 {
+			r.failf(api.CodeUnknownField, cursor.Value(), "is an unknown key; expected one of %s", formatKeys(bindings))
 			return false
 		}
-		*bindings[index].target = value
+		*bindings[index].target = cursor.Value()
+		index++
 	}
 	for index := range bindings {
 		if bindings[index].required && !bindings[index].target.IsPresent() {
@@ -112,6 +114,21 @@ func (r *reader) bindObject(object jsontree.Value, bindings ...binding) bool {
 		}
 	}
 	return r.err == nil
+}
+
+// findBinding returns the index of key, or -1. It starts at the index expected, since most requests have their keys in the order of bindings.
+func findBinding(bindings []binding, key []byte, expected int) int {
+	for index := expected; index < len(bindings); index++ {
+		if bindings[index].key == string(key) {
+			return index
+		}
+	}
+	for index := range bindings[:expected] {
+		if bindings[index].key == string(key) {
+			return index
+		}
+	}
+	return -1
 }
 
 // formatKeys copies the keys, so that bindings and their targets do not escape to the heap.
@@ -125,13 +142,17 @@ func formatKeys(bindings []binding) string {
 
 // hasMembers reports whether an optional object is present and may be iterated.
 func (r *reader) hasMembers(value jsontree.Value) bool {
+	return value != jsontree.Value{} && r.isPresentObject(value) // The first test is inlined.
+}
+
+func (r *reader) isPresentObject(value jsontree.Value) bool {
 	return value.IsPresent() && r.expectKind(value, jsontext.KindBeginObject, "an object")
 }
 
 // hasElements reports whether an optional array is present and may be iterated.
 func (r *reader) hasElements(value jsontree.Value, maxLength int) bool {
-	if !value.IsPresent() || !r.expectKind(value, jsontext.KindBeginArray, "an array") {
-		return false
+	if kind := value.Kind(); kind != jsontext.KindBeginArray {
+		return kind != jsontext.KindNull && r.expectKind(value, jsontext.KindBeginArray, "an array")
 	}
 	if length := value.Len(); length > maxLength {
 		r.failf(api.CodeLimitExceeded, value, "has %d elements; the limit is %d", length, maxLength)
@@ -140,6 +161,9 @@ func (r *reader) hasElements(value jsontree.Value, maxLength int) bool {
 }
 
 func (r *reader) readString(value jsontree.Value, maxBytes int) []byte {
+	if text := value.GetPlainText(); text != nil && len(text) <= maxBytes && r.err == nil {
+		return text
+	}
 	if !r.expectKind(value, jsontext.KindString, "a string") {
 		return nil
 	}
@@ -179,6 +203,9 @@ func (r *reader) readNumber(value jsontree.Value) float64 {
 	if !r.expectKind(value, jsontext.KindNumber, "a number") {
 		return 0
 	}
+	if digits, scale, isShort := value.GetDecimal(); isShort {
+		return float64(digits) / math.Pow10(scale) // One rounding of exact operands gives the nearest value.
+	}
 	number, err := strconv.ParseFloat(string(value.Raw()), 64)
 	if err != nil {
 		r.rejectf(api.CodeInvalidValue, value, "expected a number in the range of float64")
@@ -191,6 +218,9 @@ func (r *reader) readNumber(value jsontree.Value) float64 {
 func (r *reader) readInteger(value jsontree.Value, minimum, maximum int64) int64 {
 	if !r.expectKind(value, jsontext.KindNumber, "an integer") {
 		return 0
+	}
+	if digits, scale, isShort := value.GetDecimal(); isShort && scale == 0 && digits == min(max(digits, minimum), maximum) {
+		return digits
 	}
 	integer, err := strconv.ParseInt(string(value.Raw()), 10, 64)
 	isExact := err == nil
@@ -220,9 +250,12 @@ func (r *reader) readTimestamp(value jsontree.Value) time.Time {
 	return parsed
 }
 
+// viewAsString returns text without a copy, for a lookup that does not keep it.
+func viewAsString(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
+
 // readCollection returns nil after an error.
 func (r *reader) readCollection(value jsontree.Value, catalog *schema.Catalog) *schema.Collection {
-	collection := catalog.FindCollection(string(r.readKeyword(value)))
+	collection := catalog.FindCollection(viewAsString(r.readKeyword(value)))
 	if collection == nil {
 		r.rejectf(api.CodeUnknownCollection, value, "no such collection exists")
 	}
@@ -231,7 +264,7 @@ func (r *reader) readCollection(value jsontree.Value, catalog *schema.Catalog) *
 
 // findField resolves name, and attributes a failure to the path of value.
 func (r *reader) findField(name []byte, value jsontree.Value, collection *schema.Collection) (schema.FieldID, schema.Type) {
-	id, found := collection.FindField(string(name))
+	id, found := collection.FindField(viewAsString(name))
 	if !found && r.err == nil {
 		r.failf(api.CodeUnknownField, value, "names the field %.80q, which collection %q does not have", name, collection.Name)
 	}

@@ -307,7 +307,9 @@ func FuzzParse(f *testing.F) {
 
 func BenchmarkParseFeedQuery(b *testing.B) {
 	var parser QueryParser
-	for body, catalog := []byte(feedQuery), newRules(b).Catalog; b.Loop(); {
+	oneTopicEach := strings.Repeat(`{"field":"topics","in":["t12"],"boost":1.375},`, 9) + `{"field":"topics","in":["t0"`
+	standardFeed := strings.Replace(feedQuery, `{"field":"topics","in":["t0","t1","t2","t3","t4","t5","t6","t7","t8","t9"`, oneTopicEach, 1)
+	for body, catalog := []byte(standardFeed), newRules(b).Catalog; b.Loop(); {
 		if _, err := parser.Parse(body, catalog, 256); err != nil {
 			b.Fatal(err)
 		}
