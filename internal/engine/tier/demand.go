@@ -115,9 +115,13 @@ func sumSizes(rules []*rule) (sizeBytes int) {
 // RecordOutcome reports whether the copy proved all shards that it searched. Failures decide what it loads.
 func (s *Search) RecordOutcome(isProven bool, now time.Time) {
 	s.proofRate.recordOutcome(isProven, s.yieldCount)
-	if isProven {
-		return
+	if !isProven {
+		s.recordMisses(now)
 	}
+}
+
+// recordMisses asks for the rules that might have proven the page.
+func (s *Search) recordMisses(now time.Time) {
 	c := s.copy
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
