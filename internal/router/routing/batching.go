@@ -25,7 +25,8 @@ const (
 	batchIntervalPerNode = 450 * time.Microsecond
 	// A batch of over maxCallsPerNode saves little, and is a queue on every node.
 	maxCallsPerNode = 48
-	// Reads wait only if a batch would hold minCallsPerNode. In a small region the rounds of the event loop combine enough calls.
+	// Reads wait only if half of the routers together would put minCallsPerNode into a batch, since a node wakes once for all.
+	// In a small region the rounds of the event loop combine enough calls.
 	minCallsPerNode  = 1.5
 	minBatchedFanOut = 8
 	// minReadOverlap is the share of reads that must find another in progress. It excludes a sequential client.
@@ -86,7 +87,8 @@ func (b *batcher) chooseInterval() time.Duration {
 	for interval > max(maxInterval, minBatchInterval) {
 		interval /= 2
 	}
-	if b.fanOut < minBatchedFanOut || b.overlapShare < minReadOverlap || scaleDuration(callSpacing, minCallsPerNode) > interval {
+	sharesWakeups := scaleDuration(callSpacing, minCallsPerNode) <= time.Duration(max(b.routerCount/2, 1))*interval
+	if b.fanOut < minBatchedFanOut || b.overlapShare < minReadOverlap || !sharesWakeups {
 		return 0
 	}
 	if interval == maxBatchInterval && minLongBatchCalls*callSpacing <= time.Duration(b.routerCount)*interval && !b.needsSlack() {

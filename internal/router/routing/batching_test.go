@@ -92,6 +92,8 @@ func TestOnlyBusyRegionHasLongBatches(t *testing.T) {
 		{2, 400, 16 * ms, maxBatchInterval},
 		{2, 1500, 16 * ms, longBatchInterval},
 		{8, 400, 16 * ms, longBatchInterval},
+		{2, 80, 16 * ms, 0},
+		{8, 80, 16 * ms, maxBatchInterval},
 		{2, 1500, 10 * ms, 10 * ms},
 	} {
 		_, longestWait := offerReads(&batcher{fanOut: 32, routerCount: testCase.routerCount}, 1, 2000, testCase.rate, testCase.allowedWait, true)
