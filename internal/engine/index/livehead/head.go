@@ -58,11 +58,12 @@ func chooseHeadroom(scores []float64) float64 {
 	return min((scores[start]-scores[end])*entityCount/(end-start), maxHeadroom)
 }
 
-// newLiveHead returns an empty head for entities with the descending scores.
-func newLiveHead(definition *head.Definition, r *rowReader, scores []float64, floor float64) *liveHead {
+// newLiveHead returns an empty head for entities with the descending scores. Unless termCount is too low, its
+// dictionary is not rehashed while it is filled, so the terms of the best entities keep their home positions.
+func newLiveHead(definition *head.Definition, r *rowReader, scores []float64, floor float64, termCount int) *liveHead {
 	memberCount := len(scores)
 	return &liveHead{
-		terms: newDictionary(minDictionaryLength), blocks: newBlockArena(r.layout.WordCount, memberCount+memberCount/4), floor: floor, top: topTerms{floor: floor},
+		terms: newDictionary(termCount), blocks: newBlockArena(r.layout.WordCount, memberCount+memberCount/4), floor: floor, top: topTerms{floor: floor},
 		headroom: chooseHeadroom(scores), definition: definition,
 		blockBySlot: make([]blockIndex, r.store.SlotCount()), termsByBlock: make(map[blockIndex][]uint64, memberCount),
 	}

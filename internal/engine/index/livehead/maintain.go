@@ -95,6 +95,7 @@ type build struct {
 	placement *placement
 	layout    *entity.Layout
 	length    int
+	termCount int // An estimate.
 }
 
 // Maintain adds, resizes and removes heads by the searches since its last call. The owner calls it a few times a second.
@@ -118,13 +119,13 @@ func (s *Set) planBuilds() (builds []build) {
 			continue
 		}
 		if length := s.reviewHeadLocked(placed); length > 0 {
-			builds = append(builds, build{placed, s.reader.layout, length})
+			builds = append(builds, build{placed, s.reader.layout, length, placed.head.terms.termCount * length / max(placed.head.countMembers(), placed.head.targetLength)})
 		}
 	}
 	byDescendingCount := func(a, b string) int { return demanded[b].searchCount - demanded[a].searchCount }
 	for _, key := range slices.SortedFunc(maps.Keys(demanded), byDescendingCount) {
 		if demanded[key].searchCount >= minSearches && s.placeByKey[key] == nil && s.hasRoomLocked() {
-			builds = append(builds, build{s.addPlacementLocked(key, demanded[key].definition), s.reader.layout, minLength})
+			builds = append(builds, build{s.addPlacementLocked(key, demanded[key].definition), s.reader.layout, minLength, 0})
 		}
 	}
 	for _, next := range builds {
@@ -236,7 +237,7 @@ func (s *Set) buildHead(planned build) *liveHead {
 		return true
 	})
 	reader := rowReader{store: s.store, layout: planned.layout, scorer: &s.ranking.Scorer}
-	built := newLiveHead(definition, &reader, scores, floor)
+	built := newLiveHead(definition, &reader, scores, floor, planned.termCount)
 	built.targetLength, built.isBroken = planned.length, err != nil
 	var yielder concurrency.Yielder
 	for _, slot := range slots {

@@ -84,7 +84,9 @@ const (
 	postingBytes        = int(unsafe.Sizeof(posting{}))
 )
 
-func newDictionary(length int) dictionary {
+// newDictionary returns a dictionary with room for over termCount terms.
+func newDictionary(termCount int) dictionary {
+	length := max(minDictionaryLength, 2<<bits.Len(uint(termCount)))
 	return dictionary{entries: make([]term, length), shift: uint(bits.LeadingZeros64(uint64(length - 1)))}
 }
 
@@ -121,7 +123,7 @@ func (d *dictionary) removePosting(key uint64, removed bound) {
 }
 
 func (d *dictionary) doubleLength() {
-	doubled := newDictionary(2 * len(d.entries))
+	doubled := newDictionary(d.termCount)
 	for _, entry := range d.entries {
 		if entry.key != 0 {
 			*doubled.findEntry(entry.key) = entry
