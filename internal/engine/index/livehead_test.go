@@ -196,7 +196,7 @@ func TestLiveHeadsStayWithinTheirBudget(t *testing.T) {
 // A live head ignores the fields that it does not know, so each new one needs a decision in livehead.isPlainPage.
 func TestLiveHeadsKnowEveryFieldOfAQuery(t *testing.T) {
 	for value, expected := range map[reflect.Type]string{
-		reflect.TypeFor[query.Plan]():      "[Collection ClearedVersion ViewerClearedVersion Profile Sources Filters Text TextMatch IDs HasIDs ExcludedIDs ExcludedLists PageAfter IncludesDeleted Fields SumsBoosts Caps DecayTime Projection Draw Similarity]",
+		reflect.TypeFor[query.Plan]():      "[Collection ClearedVersion ViewerClearedVersion Profile Sources Filters Text TextMatch IDs HasIDs ExcludedIDs ExcludedLists PageAfter IncludesDeleted Fields SumsBoosts Caps DecayTime Projection Draw Counting Diagnosis Similarity]",
 		reflect.TypeFor[query.Source]():    "[Condition Boost Text Name Group RerankGroup]",
 		reflect.TypeFor[query.Condition](): "[Operator Field Keys FromViewer IsWeighted ViewerList Minimum Maximum Alternatives]",
 		reflect.TypeFor[query.Scope]():     "[Shards Limit MinScore HasMinScore GroupMinScores ViewerLists MaxBytes Deadline Yield ReserveBytes]",

@@ -83,6 +83,15 @@ func TestUnprovenFeedsScatterInBatches(t *testing.T) {
 	}
 }
 
+func TestManyRoutersBatchReadsThatAreTooRareForOne(t *testing.T) {
+	for routerCount, expected := range map[int]time.Duration{1: 0, 2: 0, 8: maxBatchInterval} {
+		b := batcher{fanOut: 32, routerCount: routerCount, readSpacing: 2 * ms, callShare: 1.0 / 6, overlapShare: 1}
+		if actual := b.chooseInterval(); actual != expected {
+			t.Errorf("the interval with %d routers is %v, expected %v", routerCount, actual, expected)
+		}
+	}
+}
+
 func TestOnlyBusyRegionHasLongBatches(t *testing.T) {
 	for _, testCase := range []struct {
 		routerCount               int
@@ -92,8 +101,6 @@ func TestOnlyBusyRegionHasLongBatches(t *testing.T) {
 		{2, 400, 16 * ms, maxBatchInterval},
 		{2, 1500, 16 * ms, longBatchInterval},
 		{8, 400, 16 * ms, longBatchInterval},
-		{2, 80, 16 * ms, 0},
-		{8, 80, 16 * ms, maxBatchInterval},
 		{2, 1500, 10 * ms, 10 * ms},
 	} {
 		_, longestWait := offerReads(&batcher{fanOut: 32, routerCount: testCase.routerCount}, 1, 2000, testCase.rate, testCase.allowedWait, true)
