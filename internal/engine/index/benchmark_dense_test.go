@@ -21,6 +21,7 @@ var (
 	writeSeconds      = flag.Int("write-seconds", 0, "seconds of the node's share of the peak writes that precede the queries of BenchmarkDense")
 	scrolledPageCount = flag.Int("pages", 4, "pages of a scroll, of which each For You query of BenchmarkDense asks for one")
 	denseQueryCount   = flag.Int("queries", 1000, "distinct queries of each case of BenchmarkDense")
+	warmupTime        = flag.Duration("warmup", time.Second, "time for which BenchmarkDense runs each case before it measures")
 	hasRate           = flag.Bool("rate", true, "give the node of BenchmarkDense the rate profile, which its For You pages need")
 )
 
@@ -122,6 +123,8 @@ func (n *benchmarkNode) listDenseFeedCases() []queryCase {
 		filter("views-over-1k", atLeast("views", 1000)),
 		filter("few-views-many-likes", below("views", 100), atLeast("likes", 20)),
 		filter("few-views-some-likes", below("views", 100), atLeast("likes", 15)),
+		filter("no-caption", query.Condition{Operator: query.OperatorNotExists, Field: n.findField("caption")}),
+		filter("rare-alternatives", query.Condition{Operator: query.OperatorAny, Alternatives: [][]query.Condition{{atLeast("likes", 1e6)}, {atLeast("hides", 1e4)}}}),
 		filter("older-than-week", below("created_at", n.Epoch.AddDate(0, 0, -7).UnixMicro())),
 	}
 	weigh := func(name, profile string, sumsBoosts bool) queryCase {
@@ -246,7 +249,7 @@ func BenchmarkDense(b *testing.B) {
 				queries[index] = benchmarked.draw(&random)
 			}
 			var meter queryMeter
-			for start := time.Now(); meter.count < checkedCount || time.Since(start) < time.Second; { // Heads grow meanwhile.
+			for start := time.Now(); meter.count < checkedCount || time.Since(start) < *warmupTime; { // Heads and lists grow meanwhile.
 				meter.runQuery(node, queries[meter.count%len(queries)])
 				if meter.count <= checkedCount {
 					_, _ = checksum.Write(meter.hits.Data) // It never fails.

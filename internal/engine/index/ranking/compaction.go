@@ -34,6 +34,7 @@ func (r *Ranking) Maintain() {
 		r.sampleOutdatedEntries(segments[rand.IntN(len(segments))])
 	}
 	r.store.Epochs.Exit(epoch)
+	r.maintainListedFilters()
 
 	if r.maintainMemtables() {
 		r.startCompactions(idleCompactionRatio)

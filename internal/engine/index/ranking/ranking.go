@@ -53,6 +53,7 @@ type Ranking struct {
 	isClosed           atomic.Bool
 	closed             chan struct{} // Closed once isClosed is set.
 	builds             sync.WaitGroup
+	listed             listedFilters
 	publishMutex       sync.Mutex // Held while the segments change. It is acquired before mutex.
 
 	_ cpu.CacheLinePad // Searches read the fields above, and every new entry writes those below.
@@ -169,14 +170,18 @@ func (r *Ranking) Insert(change *Change) (needsFlush bool) {
 	return r.appendEntry(change, r.Sum(change.Words), 0)
 }
 
-// Update restores the bound of an entity after the counters of its row have changed from
+// Update restores the bound of an entity, and the invariant of each ListedFilter, after the counters of its row have changed from
 // previousWords. The result is that of Insert.
 func (r *Ranking) Update(change *Change, previousWords []uint64) (needsFlush bool) {
 	sum := r.Sum(change.Words)
-	if !r.exceedsSumLimit(r.loadPlacement(change.Slot).sumLimit(), sum, previousWords) {
+	switch {
+	case r.exceedsSumLimit(r.loadPlacement(change.Slot).sumLimit(), sum, previousWords):
+		return r.appendEntry(change, r.addHeadroom(sum, change.Words), risingFlag)
+	case r.listed.entersWatchedRange(previousWords, change.Words):
+		return r.appendEntry(change, sum, 0)
+	default:
 		return false
 	}
-	return r.appendEntry(change, r.addHeadroom(sum, change.Words), risingFlag)
 }
 
 // addHeadroom returns the sum at which an entity that is rising is indexed, if words give sum.

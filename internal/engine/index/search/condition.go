@@ -69,6 +69,7 @@ func (s *searcher) prepareFilters() bool {
 		s.requireVector()
 	}
 	s.counters.reset(s.rowFilters)
+	s.findListedFilter()
 	return true
 }
 

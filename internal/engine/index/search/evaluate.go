@@ -104,6 +104,7 @@ func (s *searcher) passesChecks(row *scoredRow) bool {
 		}
 		for _, filter := range s.residualFilters {
 			if !s.passesResidualFilter(filter, row.Words, record) {
+				s.listed.residualRejectedCount++
 				return false
 			}
 		}

@@ -45,6 +45,9 @@ func (s *searcher) getHeadSource() head.Source {
 // findHead sets head to the head for the search's filters and fields, or to nil.
 func (s *searcher) findHead(cache *head.Cache) {
 	s.head, s.hasLeftHead = nil, false
+	if s.hasSelectiveLists() {
+		return
+	}
 	if s.hasText() || len(s.view.Segments) == 0 || len(s.sources.conditions) > maxHeadLevel || s.sources.keyCount > maxEnumeratedKeys ||
 		(s.isComposed && len(s.plan.Sources) > maxMaskedSources) || !s.defineHead() {
 		return

@@ -67,10 +67,10 @@ func (s *searcher) openSegment(plan *segmentPlan) {
 // planClauses adds the clauses of the text and the filters, and reports whether anything can match.
 func (s *searcher) planClauses(plan *segmentPlan) bool {
 	s.timer.chargeTime(segmentNanoseconds + len(s.text.Terms)*lookupNanoseconds)
-	if !s.planText(plan) || !s.planFilters(plan, s.recordFilters) || !s.planFilters(plan, s.rowFilters) {
+	if !s.planListedFilter(plan) || !s.planText(plan) || !s.planFilters(plan, s.recordFilters) {
 		return false
 	}
-	return s.planResidualFilters(plan)
+	return s.planFilters(plan, s.rowFilters) && s.planResidualFilters(plan)
 }
 
 // addClause adds a clause whose lists are complete, and reports whether anything can still match.

@@ -33,6 +33,7 @@ type searcher struct {
 	rowFilters, recordFilters []condition
 	residualFilters           []residualFilter
 	counters                  counterFilters // Of rowFilters.
+	listed                    listedFilter
 	exclusions                exclusionSet
 	text                      text.Query
 	words                     wordMatcher
@@ -95,6 +96,7 @@ func (s *searcher) findHits(heads *head.Cache) (isFinal bool) {
 		s.searchIDs()
 	case s.ranking != nil:
 		s.searchRanking(heads)
+		s.reportFilterCost()
 		if s.head != nil {
 			s.reportHeadCosts()
 		}

@@ -4,6 +4,7 @@ package segment
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/base/offheap"
 	"github.com/feeddb/feeddb/internal/base/prefetch"
@@ -53,6 +54,27 @@ type List struct {
 	// PostingBits is part of the posting of each of the ranks in every term's list. TextBits is part of
 	// their text signatures in every other list that is no longer than this one. Both may be 0.
 	PostingBits, TextBits uint32
+}
+
+// NewList returns the list of the set bits of a bitmap over all ranks. Its postings admit every signature.
+// If there is none, Count is 0 and the list is invalid.
+func NewList(bitmap []uint64) (list List) {
+	for word, ranks := range slices.Backward(bitmap) {
+		if ranks != 0 {
+			list.Head, list.Count = uint32(64*word+bits.TrailingZeros64(ranks)), list.Count+uint32(bits.OnesCount64(ranks))
+		}
+	}
+	if int(list.Count)*denseRatio >= 64*len(bitmap) {
+		list.Bitmap = bitmap
+		return list
+	}
+	list.Postings = make([]uint32, 0, list.Count)
+	for word, ranks := range bitmap {
+		for ; ranks != 0; ranks &= ranks - 1 {
+			list.Postings = append(list.Postings, uint32(64*word+bits.TrailingZeros64(ranks))|^uint32(RankMask))
+		}
+	}
+	return list
 }
 
 // TextSignatures returns the signatures that are parallel to the whole of Postings, or nil if the list has none.
