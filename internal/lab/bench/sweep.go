@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
+	"time"
 )
 
 // SweepRow summarizes the measured phase of one trial of a sweep.
@@ -47,14 +49,15 @@ func ListSweepScenarios() (names []string) {
 
 // runSweep runs the scenarios between two measurements of the idle cluster.
 func (s *session) runSweep(ctx context.Context) error {
-	before, err := s.measureIdleCluster(ctx)
+	before, err := s.measureSettledCluster(ctx)
 	if err != nil {
 		return err
 	}
+	idleTrialCount := len(s.report.Trials)
 	if err := s.runScenarios(ctx); err != nil {
 		return err
 	}
-	scenarioTrials := s.report.Trials[1:]
+	scenarioTrials := s.report.Trials[idleTrialCount:]
 	after, err := s.measureIdleCluster(ctx)
 	if err != nil {
 		return err
@@ -64,6 +67,21 @@ func (s *session) runSweep(ctx context.Context) error {
 		s.report.Sweep.addTrial(trial)
 	}
 	return nil
+}
+
+// measureSettledCluster repeats the measurement of a dense cluster until its nodes have finished the compactions and the saved
+// indexes of the load. Those take minutes, and at 500 queries a second a tenth of a core would count as 200 µs for each.
+func (s *session) measureSettledCluster(ctx context.Context) (*PhaseResult, error) {
+	const maxSettledCores, maxSettleTime = 0.03, 10 * time.Minute
+	for start := time.Now(); ; {
+		idle, err := s.measureIdleCluster(ctx)
+		if err != nil || !s.Dense || time.Since(start) > maxSettleTime {
+			return idle, err
+		}
+		if !slices.ContainsFunc(idle.Nodes, func(node NodeResult) bool { return node.Role == roleStorage && node.Cores > maxSettledCores }) {
+			return idle, nil
+		}
+	}
 }
 
 func (s *session) measureIdleCluster(ctx context.Context) (*PhaseResult, error) {
