@@ -22,9 +22,9 @@ func PreferSmallPages() { smallPageDeadline.Store(new(time.Now().Add(smallPageDu
 
 // mapPopulated is Map for memory that is about to be used whole. A page that is read before it is written
 // would fault twice, and the second fault interrupts every core of the process.
-func mapPopulated(size int) []byte {
+func mapPopulated(size int, prefersHugePages bool) []byte {
 	mapping, stepBytes := Map(size), populationStepBytes
-	if deadline := smallPageDeadline.Load(); deadline == nil || time.Now().After(*deadline) {
+	if deadline := smallPageDeadline.Load(); prefersHugePages || deadline == nil || time.Now().After(*deadline) {
 		AdviseHugePages(mapping)
 		stepBytes = hugePageBytes
 	}
@@ -43,13 +43,21 @@ type Buffer[T any] struct {
 }
 
 // NewBuffer returns a buffer of length zero values.
-func NewBuffer[T any](length int) Buffer[T] {
+func NewBuffer[T any](length int) Buffer[T] { return newBuffer[T](length, false) }
+
+// NewHugeBuffer is NewBuffer for memory that searches read at random. A large one has huge pages even after PreferSmallPages.
+func NewHugeBuffer[T any](length int) Buffer[T] {
+	var item T
+	return newBuffer[T](length, length*int(unsafe.Sizeof(item)) >= 2*hugePageBytes)
+}
+
+func newBuffer[T any](length int, prefersHugePages bool) Buffer[T] {
 	var item T
 	size := length * int(unsafe.Sizeof(item))
 	if size < minMappedBytes {
 		return Buffer[T]{Items: make([]T, length)}
 	}
-	mapping := mapPopulated(size)
+	mapping := mapPopulated(size, prefersHugePages)
 	return Buffer[T]{Items: unsafe.Slice((*T)(unsafe.Pointer(&mapping[0])), length), mapping: mapping}
 }
 

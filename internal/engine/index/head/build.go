@@ -7,6 +7,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/engine/index/ivf"
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
@@ -45,6 +46,7 @@ func newCopier(source Source, head *Head, entryCount int, copies []byte) *copier
 	if head.definition.HasValueField {
 		c.run.ValueKeys = make([]uint64, 0, entryCount)
 	}
+	c.run.Vectors = c.newVectors(entryCount)
 	c.terms = termLists{make([]uint64, 0, 4*entryCount), make([]uint32, 0, entryCount)}
 	c.layout.ResizeRow(&c.row)
 	return c
@@ -68,6 +70,9 @@ func (c *copier) appendEntry(bound float64, idKey uint64, slot entity.Slot, sequ
 		}
 		c.run.ValueKeys = append(c.run.ValueKeys, valueKey)
 	}
+	if c.head.definition.HasVectorField {
+		c.appendVector(isRowCurrent)
+	}
 	*c.run.Copy(&entry) = values
 	c.run.Entries, c.run.IDKeys = append(c.run.Entries, entry), append(c.run.IDKeys, idKey)
 	c.run.copies = append(c.run.copies, make([]byte, -len(c.run.copies)&(cacheLineBytes-1))...)
@@ -79,6 +84,27 @@ func (r *Run) copyEntry(source *Run, index int) {
 	if len(source.ValueKeys) > 0 {
 		r.ValueKeys = append(r.ValueKeys, source.ValueKeys[index])
 	}
+	if source.Vectors.Len() > 0 {
+		r.Vectors.AppendFrom(&source.Vectors, index)
+	}
+}
+
+// newVectors returns the empty Run.Vectors for entryCount entries.
+func (c *copier) newVectors(entryCount int) ivf.Matrix {
+	if definition := c.head.definition; definition.HasVectorField {
+		return ivf.NewMatrix(c.layout.Fields[definition.VectorField].Dimensions, entryCount)
+	}
+	return ivf.Matrix{}
+}
+
+func (c *copier) appendVector(isRowCurrent bool) {
+	if isRowCurrent {
+		if body, isPresent := c.Store.Record(c.row.Record).Body(&c.layout.Fields[c.head.definition.VectorField]); isPresent {
+			c.run.Vectors.Append(body)
+			return
+		}
+	}
+	c.run.Vectors.Append(nil)
 }
 
 func (c *copier) appendTerms() {
@@ -219,6 +245,7 @@ func (c *copier) passesFilters() (passes bool) {
 func (c *copier) combineDelta(previous *Head, replacedSlots []entity.Slot) (combined Run, terms termLists) {
 	older, newer, next := previous.Delta.Entries, c.run.Entries, 0
 	combined = Run{Entries: make([]Entry, 0, len(older)+len(newer)), IDKeys: make([]uint64, 0, len(older)+len(newer)), copies: c.run.copies, meanCopyBytes: c.run.meanCopyBytes}
+	combined.Vectors = c.newVectors(cap(combined.Entries))
 	terms = termLists{make([]uint64, 0, len(previous.deltaTerms.keys)+len(c.terms.keys)), make([]uint32, 0, cap(combined.Entries))}
 	appendNewer := func(lowestBound float64) {
 		for ; next < len(newer) && newer[next].Bound >= lowestBound; next++ {

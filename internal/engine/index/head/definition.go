@@ -21,6 +21,9 @@ type Definition struct {
 	// If HasValueField is set, each copy has the result of entity.Field.ComputeValueKey for the keyword field ValueField.
 	ValueField    schema.FieldID
 	HasValueField bool
+	// If HasVectorField is set, each run has the vectors of VectorField, and Filters require one.
+	VectorField    schema.FieldID
+	HasVectorField bool
 }
 
 // Filter accepts the entities whose field has one of Keys.
@@ -33,6 +36,7 @@ type Filter struct {
 func (d *Definition) AppendKey(key []byte) []byte {
 	key = query.AppendIndexes(query.AppendIndexes(key, d.SourceFields), d.OutputFields)
 	key = append(codec.AppendBool(key, d.HasValueField), byte(d.ValueField))
+	key = append(codec.AppendBool(key, d.HasVectorField), byte(d.VectorField))
 	for _, filter := range d.Filters {
 		key = codec.AppendBytes(binary.LittleEndian.AppendUint16(key, uint16(filter.Field)), filter.Keys)
 	}
@@ -41,7 +45,7 @@ func (d *Definition) AppendKey(key []byte) []byte {
 
 // Clone returns a copy that shares no memory.
 func (d *Definition) Clone() Definition {
-	cloned := Definition{slices.Clone(d.Filters), slices.Clone(d.SourceFields), slices.Clone(d.OutputFields), d.ValueField, d.HasValueField}
+	cloned := Definition{slices.Clone(d.Filters), slices.Clone(d.SourceFields), slices.Clone(d.OutputFields), d.ValueField, d.HasValueField, d.VectorField, d.HasVectorField}
 	for index := range cloned.Filters {
 		cloned.Filters[index].Keys = slices.Clone(d.Filters[index].Keys)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/base/prefetch"
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/engine/index/ivf"
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
 	"github.com/feeddb/feeddb/internal/engine/index/segment"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -55,6 +56,7 @@ type Run struct {
 	Entries       []Entry
 	IDKeys        []uint64        // Of Entries. A search reads the others only for the ids that it does not exclude.
 	ValueKeys     []uint64        // Of Definition.ValueField in Entries, if there is one. 0 stands for an absent or unknown value.
+	Vectors       ivf.Matrix      // Of Definition.VectorField in Entries, if there is one.
 	Terms         segment.Segment // The indexes in Entries of each term of the source fields.
 	filter        termFilter
 	stepBounds    []float64

@@ -179,6 +179,7 @@ func (b *build) finish() bool {
 	defer b.entries.Free()
 	sortEntries(b.store, b.entries.Items, b.parallelism)
 	parts := b.indexEntries()
+	b.forEachPart(parts, func(part *buildPart) { b.addRequestedFiles(part.output) })
 	b.forEachPart(parts, func(part *buildPart) { part.needsFlush = b.hasCounters && b.lowerSumLimits(part) })
 	<-b.semaphore // Before Flush, which may start another build.
 	isPublished := b.publish(parts)

@@ -54,6 +54,7 @@ type Ranking struct {
 	closed             chan struct{} // Closed once isClosed is set.
 	builds             sync.WaitGroup
 	listed             listedFilters
+	demand             *invertedFileDemand
 	publishMutex       sync.Mutex // Held while the segments change. It is acquired before mutex.
 
 	_ cpu.CacheLinePad // Searches read the fields above, and every new entry writes those below.
@@ -70,7 +71,7 @@ type Ranking struct {
 // New returns a ranking without entries. Once all writers use it, Build or BuildInBackground adds
 // the entities that already exist.
 func New(store *entity.Store, profile schema.RankProfile, group *Group) *Ranking {
-	ranking := &Ranking{Scorer: NewScorer(&profile, store.Layout().Fields), store: store, placements: store.AddColumn()}
+	ranking := &Ranking{Scorer: NewScorer(&profile, store.Layout().Fields), store: store, placements: store.AddColumn(), demand: new(invertedFileDemand)}
 	ranking.largestIncrement, ranking.group, ranking.closed = ranking.weights.findLargestIncrement(), group, make(chan struct{})
 	ranking.hasCounters = ranking.largestIncrement > 0 || ranking.divisorWeights.findLargestIncrement() > 0
 	group.rankingCount.Add(1)
@@ -91,7 +92,7 @@ func (r *Ranking) EstimateSize() int {
 		sizeBytes += bytesPerEntry*int(memtable.length.Load()) + bytesPerTerm*len(memtable.terms)
 	}
 	for _, segment := range view.Segments {
-		sizeBytes += segment.SizeBytes() + 4*segment.Len() + 8*len(segment.IDKeys.Items)
+		sizeBytes += segment.SizeBytes() + 4*segment.Len() + 8*len(segment.IDKeys.Items) + segment.measureInvertedFiles()
 		for id := range segment.Terms {
 			sizeBytes += 2 * len(segment.Terms[id].Hashes.Items)
 		}

@@ -49,6 +49,7 @@ type Segment struct {
 	bounds, untiedBounds []float64
 	weight               int
 	FuzzyFields          schema.FieldList // Those of the collection when the segment was built.
+	invertedFiles
 
 	_      cpu.CacheLinePad // Searches read the fields above and write those below.
 	isBusy bool             // A build uses it. Guarded by Ranking.mutex.
@@ -101,6 +102,7 @@ func (s *Segment) free() {
 	s.Segment.Free()
 	s.slots.Free()
 	s.Columns.free()
+	s.freeInvertedFiles()
 }
 
 // A step is a range of ranks that share a bound. There are stepsPerDoubling steps for each doubling of the rank,

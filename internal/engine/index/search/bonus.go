@@ -6,7 +6,7 @@ func (s *searcher) hasBonus() bool { return s.maxBonus > 0 }
 // computeBonus returns the bonus of a row that has passed all checks. Its magnitude is at most maxBonus.
 func (s *searcher) computeBonus(row *scoredRow) (bonus float64) {
 	if s.similarity.hasTarget() {
-		bonus += s.computeSimilarityBonus(row)
+		bonus += float64(s.similarity.weight * row.cosine) // The conversion forbids a fused multiply-add.
 	}
 	if s.words.isActive() {
 		bonus += s.words.computeBonus()
@@ -16,6 +16,9 @@ func (s *searcher) computeBonus(row *scoredRow) (bonus float64) {
 
 // insertWithBonus is the end of evaluateRows for a search with a bonus. Its result is that of topHits.insert.
 func (s *searcher) insertWithBonus(top *topHits, row *scoredRow) (unused *scoredRow) {
+	if s.similarity.hasTarget() && !s.passesCosine(top, row) {
+		return row
+	}
 	if row.pending != 0 && !s.passesChecks(row) {
 		return row
 	}

@@ -33,7 +33,8 @@ type scoredRow struct {
 	slot       entity.Slot
 	pending    checks
 	boost      float64   // An upper bound until evaluateRows, unless template is set.
-	cosine     float64   // Set by computeBonus, if the search has a target.
+	cosine     float64   // Set if the search has a similarity with a target.
+	foundCount int       // The entries of inverted files that that search had scanned when it read the row.
 	wordMemory [5]uint64 // Holds a short Words, so that the row is contiguous.
 	// For a composed plan. valueRank is 1 for the first hit of a group with its value, and 0 if that has no cap.
 	tag                       query.HitTag

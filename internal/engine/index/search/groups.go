@@ -151,6 +151,7 @@ func (s *searcher) searchGroups(heads *head.Cache) {
 // It returns true if it has completed all groups, with the entities of the memtables.
 func (s *searcher) traverseGroup() (isComplete bool) {
 	s.beginTraversal()
+	s.beginApproximation()
 	if s.shouldEstimateThreshold() {
 		s.searchHeadByEstimate()
 	}
@@ -166,8 +167,11 @@ func (s *searcher) traverseGroup() (isComplete bool) {
 		s.evaluateEligible()
 		switch {
 		case !s.hasTask():
+		case s.approximation.isCheckDue():
+			s.shortenTraversal()
 		case s.shouldScanCounters():
 			s.selectGroup(nil)
+			s.approximation.unlikelyBonus = 0
 			s.scanCounters()
 			return true
 		case s.isReplanDue():
@@ -178,6 +182,7 @@ func (s *searcher) traverseGroup() (isComplete bool) {
 			s.skipMoreTerms(false)
 		}
 	}
+	s.estimateUnlikelyBonus()
 	if s.reportsCosts {
 		s.reportVisits()
 	}

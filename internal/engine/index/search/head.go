@@ -73,6 +73,7 @@ func (s *searcher) defineHead() bool {
 	if fields := s.plan.Projection.ValueFields; len(fields) > 0 {
 		definition.ValueField, definition.HasValueField = fields[0], true
 	}
+	s.defineHeadVectors()
 	for index := range s.sources.fields {
 		if !s.sources.fields[index].HasTerms() {
 			return false
@@ -170,7 +171,7 @@ func (s *searcher) reportHeadCosts() {
 	switch {
 	case s.hasLeftHead:
 		s.headEntry.AddSavedCost(factor * s.headNanoseconds)
-		if !s.plan.SumsBoosts || len(s.head.Base.Entries) < maxSummedGrowthEntries {
+		if !s.plan.SumsBoosts || s.headDefinition.HasVectorField || len(s.head.Base.Entries) < maxSummedGrowthEntries {
 			s.startHeadBuild(s.headEntry.AddOverflowCost(s.head, overflowNanoseconds+factor*(s.timer.total-s.headNanoseconds)))
 		}
 	case 2*s.baseScan.topDepth > len(s.head.Base.Entries):

@@ -100,6 +100,9 @@ func (s *searcher) scanGroupRun(cursor *cursor) {
 		idKeys = s.proposeMaskedEntries(cursor, start)
 	}
 	s.proposed.filterFrom(firstProposed, func(added []candidate) []candidate {
+		if s.headDefinition.HasVectorField {
+			added, idKeys = s.lowerHeadBounds(scan, added, idKeys)
+		}
 		return removeExcluded(&s.exclusions, added, idKeys, s.checksShards)
 	})
 	if scan.depth == len(run.Entries) {
@@ -157,6 +160,9 @@ func (s *searcher) copyHeadBoost(row *scoredRow, run *head.Run, index int) {
 	}
 	position, boost := s.computeMaskBoost(scan, index)
 	row.sourcePosition, row.boost, row.tag.ValueKey = uint16(position), boost, 0
+	if s.headDefinition.HasVectorField {
+		row.cosine = s.getHeadCosine(scan, index)
+	}
 	if s.headDefinition.HasValueField {
 		row.tag.ValueKey = run.ValueKeys[index]
 	}

@@ -50,7 +50,7 @@ func (e *thresholdEstimate) findThreshold(count int) float64 {
 }
 
 func (s *searcher) shouldEstimateThreshold() bool {
-	isPlainFirstPage := !s.plan.Caps.IsSet() && s.plan.PageAfter == nil
+	isPlainFirstPage := !s.plan.Caps.IsSet() && s.plan.PageAfter == nil && !s.approximation.isAllowed
 	return s.head != nil && isPlainFirstPage && s.top.limit >= minEstimatedLimit
 }
 

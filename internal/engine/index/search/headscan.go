@@ -33,11 +33,12 @@ type runScan struct {
 	// The numbers of matches so far, and of those that were not excluded.
 	matchCount, proposedCount int
 	masks                     []sourceMask // Of the entries before topDepth, for a composed plan.
+	dots                      []int32      // Of the target of a similarity and the vectors of the first entries.
 	weightedScan
 }
 
 func (r *runScan) reset(run *head.Run, level int) {
-	*r = runScan{run: run, level: level, lists: r.lists[:0], isMatched: r.isMatched, masks: r.masks[:0], weightedScan: weightedScan{r.listWeights[:0], r.sums[:0]}}
+	*r = runScan{run: run, level: level, lists: r.lists[:0], isMatched: r.isMatched, masks: r.masks[:0], dots: r.dots[:0], weightedScan: weightedScan{r.listWeights[:0], r.sums[:0]}}
 }
 
 type headList struct {

@@ -56,7 +56,8 @@ func (s *searcher) openSegment(plan *segmentPlan) {
 		s.planSkippedTerms(plan)
 	}
 	s.skipEarlierPages(plan)
-	plan.usesColumns = !s.hasWeights() && s.sources.hasColumns(&plan.segment.Columns) // Columns know no weights.
+	// Columns know no weights. A search with a similarity ends sooner if the sources' own cursors have read their matches.
+	plan.usesColumns = !s.hasWeights() && !s.approximation.isAllowed && s.sources.hasColumns(&plan.segment.Columns)
 	if plan.usesColumns {
 		s.queueTask(task{plan: plan, boost: s.sources.maxBoost}, plan.firstRank)
 	} else {

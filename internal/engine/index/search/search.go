@@ -45,6 +45,8 @@ type searcher struct {
 
 	maxBonus       float64
 	similarity     similarity
+	approximation  approximation
+	files          fileSearch
 	top            topHits
 	accepted       slotSet
 	candidateCount int
@@ -86,6 +88,7 @@ func Run(store *entity.Store, order *ranking.Ranking, heads *head.Cache, plan *q
 			return query.ErrDeadlineExceeded
 		}
 	}
+	hits.IsApproximate, hits.UnlikelyBonus = s.approximation.isApplied, s.approximation.getUnlikelyBonus()
 	return s.renderHits(hits)
 }
 
@@ -197,6 +200,7 @@ func (s *searcher) prepareSearch(limit int) bool {
 	}
 	s.maxBonus = s.scope.ComputeMaxBonus(s.plan)
 	s.similarity.reset(s.plan, s.scope, s.layout)
+	s.resetApproximation()
 	s.top.reset(s.store, s.limit, minScore, s.maxBonus)
 	s.resetRows(s.layout, &s.scorer)
 	s.slots, s.candidateCount, s.rejectedCount = s.slots[:0], 0, 0

@@ -1,17 +1,27 @@
 package search
 
 import (
+	"math"
+
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/simd"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/vector"
 )
 
+const (
+	// maxHeadDimensions bounds the memory of the heads' copies of vectors.
+	maxHeadDimensions = 256
+	// dotNanoseconds is the cost of one cosine of a head.
+	dotNanoseconds = 3
+)
+
 // similarity is a query.Similarity whose field and target are resolved.
 type similarity struct {
-	field  *entity.Field
-	weight float64
-	target vector.Vector // Nil if the plan has no similarity, or if every cosine is 0.
+	field    *entity.Field
+	weight   float64
+	target   vector.Vector // Nil if the plan has no similarity, or if every cosine is 0.
+	prepared simd.DotQuery // Of target.
 }
 
 var presenceKeys = query.NewKeyList(entity.PresenceKey)
@@ -21,9 +31,17 @@ func (m *similarity) reset(plan *query.Plan, scope *query.Scope, layout *entity.
 	if planned := &plan.Similarity; planned.IsSet() {
 		m.field, m.weight, m.target = &layout.Fields[planned.Field], planned.Weight, scope.ResolveTarget(planned)
 	}
+	if m.hasTarget() {
+		m.prepared.Reset(m.target.Components())
+	}
 }
 
 func (m *similarity) hasTarget() bool { return m.target != nil }
+
+// lowerBound turns a bound of base score plus boost into one that topHits.threshold applies to in the same way, if the entity has cosine.
+func (m *similarity) lowerBound(bound, cosine float64) float64 {
+	return bound + m.weight*(cosine-1)
+}
 
 // requireVector adds the filter that only the entities with a vector pass.
 func (s *searcher) requireVector() {
@@ -32,13 +50,80 @@ func (s *searcher) requireVector() {
 	s.requiredTerms = append(s.requiredTerms, entity.TermKey(field.ID, entity.PresenceKey))
 }
 
-// computeSimilarityBonus sets the cosine of row, and returns its part of the bonus.
-func (s *searcher) computeSimilarityBonus(row *scoredRow) float64 {
+// passesCosine sets the cosine of row, and reports whether that may let it enter top. It costs less than the row's other checks.
+func (s *searcher) passesCosine(top *topHits, row *scoredRow) bool {
+	s.loadCosine(row)
+	row.foundCount = s.files.scannedCount
+	return s.similarity.lowerBound(row.baseScore+row.boost, row.cosine) >= top.threshold
+}
+
+// loadCosine sets the cosine of row, unless the head has.
+func (s *searcher) loadCosine(row *scoredRow) {
+	if row.template != nil && s.headDefinition.HasVectorField {
+		return
+	}
 	m := &s.similarity
 	row.cosine = 0
 	if body, _ := s.store.Record(row.Record).Body(m.field); len(body) == len(m.target) {
 		stored := vector.Vector(body)
 		row.cosine = vector.ToCosine(simd.ComputeDot(m.target.Components(), stored.Components()), m.target.Scale(), stored.Scale())
+		s.approximation.recordCosine(row.cosine)
 	}
-	return float64(m.weight * row.cosine) // The conversion forbids a fused multiply-add.
+}
+
+// defineHeadVectors is the part of defineHead for a similarity.
+func (s *searcher) defineHeadVectors() {
+	if planned := &s.plan.Similarity; s.similarity.hasTarget() && planned.Dimensions <= maxHeadDimensions {
+		s.headDefinition.VectorField, s.headDefinition.HasVectorField = planned.Field, true
+	}
+}
+
+// getHeadCosine returns that of an entry which lowerHeadBounds has read, and whose vector is known.
+func (s *searcher) getHeadCosine(scan *runScan, index int) float64 {
+	return vector.ToCosine(scan.dots[index], s.similarity.target.Scale(), scan.run.Vectors.Scales[index])
+}
+
+// lowerHeadBounds applies their cosines to the candidates that scan has just proposed, whose ids have idKeys.
+// It returns those that still reach the threshold, and their keys.
+func (s *searcher) lowerHeadBounds(scan *runScan, candidates []candidate, idKeys []uint64) ([]candidate, []uint64) {
+	m, earlierCount := &s.similarity, len(scan.dots)
+	scan.dots = scan.run.Vectors.ExtendDots(scan.dots, &m.prepared, scan.depth)
+	s.timer.chargeTime((len(scan.dots) - earlierCount) * dotNanoseconds)
+	sampledCount := min(len(candidates), max(minCosineSamples-s.approximation.cosines.count, 0))
+	for _, sampled := range candidates[:sampledCount] {
+		s.approximation.cosines.add(s.getHeadCosine(scan, headMatch(sampled.rank).index()))
+	}
+	s.approximation.readCount += len(candidates)
+	count := m.lowerBounds(candidates, idKeys, scan.dots, scan.run.Vectors.Scales, s.top.threshold)
+	return candidates[:count], idKeys[:count]
+}
+
+//go:noinline
+func (m *similarity) lowerBounds(candidates []candidate, idKeys []uint64, dots []int32, scales []float32, threshold float64) (count int) {
+	// The margin covers the difference to vector.ToCosine, in rounding and in the clamp.
+	factor, offset := m.weight*float64(m.target.Scale()), m.weight*(0x1p-20-1)
+	for position, next := range candidates {
+		if index := headMatch(next.rank).index(); scales[index] != 0 {
+			next.bound += float64(dots[index])*float64(scales[index])*factor + offset
+		}
+		candidates[count], idKeys[count] = next, idKeys[position]
+		count += toInt(next.bound >= threshold)
+	}
+	return count
+}
+
+// moments summarizes a sample.
+type moments struct {
+	count           int
+	sum, squaredSum float64
+}
+
+func (m *moments) add(value float64) {
+	m.count, m.sum, m.squaredSum = m.count+1, m.sum+value, m.squaredSum+value*value
+}
+
+func (m *moments) getMean() float64 { return m.sum / float64(m.count) }
+
+func (m *moments) getDeviation() float64 {
+	return math.Sqrt(max(m.squaredSum/float64(m.count)-m.getMean()*m.getMean(), 0))
 }

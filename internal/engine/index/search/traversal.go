@@ -101,7 +101,7 @@ func (s *searcher) searchSegments() (isComplete bool) {
 // proposeRound runs tasks until there are targetCount candidates, or for maxRoundNanoseconds.
 func (s *searcher) proposeRound(targetCount int) {
 	end := s.timer.total + maxRoundNanoseconds
-	for s.proposed.count() < targetCount && s.timer.total < end && s.hasTask() && !s.shouldScanCounters() {
+	for s.proposed.count() < targetCount && s.timer.total < end && s.hasTask() && !s.isPlanInQuestion() {
 		if s.runTask(); s.isReplanDue() {
 			return
 		}
@@ -179,6 +179,11 @@ func (s *searcher) prefetchSegments() {
 			}
 		}
 	}
+}
+
+// isPlanInQuestion reports whether the traversal should consider another strategy, or ending, before it proposes more.
+func (s *searcher) isPlanInQuestion() bool {
+	return s.shouldScanCounters() || s.approximation.isCheckDue()
 }
 
 func (s *searcher) shouldScanCounters() bool {

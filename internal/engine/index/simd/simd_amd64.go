@@ -2,10 +2,11 @@ package simd
 
 import "golang.org/x/sys/cpu"
 
-// GODEBUG=cpu.avx2=off turns both off. The processors before VBMI lower their clocks for AVX-512.
+// GODEBUG=cpu.avx2=off turns all off. The processors before VBMI lower their clocks for AVX-512.
 var (
 	hasAVX2   = cpu.X86.HasAVX2
 	hasAVX512 = hasAVX2 && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI
+	hasVNNI   = hasAVX512 && cpu.X86.HasAVX512VNNI
 )
 
 // Each count is positive, and a multiple of the elements in a vector.
@@ -44,3 +45,15 @@ func markMembersAVX2(isMember *bool, keys *uint64, count int, list *byte, starts
 
 //go:noescape
 func computeDotAVX2(left, right *byte, count int) int32
+
+//go:noescape
+func computeDotsVNNI(dots *int32, blocks *byte, blockCount, rowCount int, query *byte, bias int32)
+
+//go:noescape
+func computeDotsAVX2(dots *int32, blocks *byte, blockCount, rowCount int, query, magnitudes *byte)
+
+//go:noescape
+func selectCodesVNNI(estimates *float32, masks *uint16, blocks *byte, blockCount, rowCount int, query *byte, offset, minimum float32)
+
+//go:noescape
+func selectCodesAVX2(estimates *float32, masks *uint16, blocks *byte, blockCount, rowCount int, query *byte, offset, minimum float32)

@@ -2,8 +2,8 @@
 
 package simd
 
-// Both stay false, so none of the functions below is called.
-var hasAVX2, hasAVX512 = false, false
+// All stay false, so none of the functions below is called.
+var hasAVX2, hasAVX512, hasVNNI = false, false, false
 
 const unsupportedMessage = "amd64 function called on another architecture"
 
@@ -30,3 +30,15 @@ func log2AVX2(*float64, int) { panic(unsupportedMessage) }
 func markMembersAVX2(*bool, *uint64, int, *byte, *uint32, uint, uint32) { panic(unsupportedMessage) }
 
 func computeDotAVX2(_, _ *byte, _ int) int32 { panic(unsupportedMessage) }
+
+func computeDotsVNNI(_ *int32, _ *byte, _, _ int, _ *byte, _ int32) { panic(unsupportedMessage) }
+
+func computeDotsAVX2(_ *int32, _ *byte, _, _ int, _, _ *byte) { panic(unsupportedMessage) }
+
+func selectCodesVNNI(_ *float32, _ *uint16, _ *byte, _, _ int, _ *byte, _, _ float32) {
+	panic(unsupportedMessage)
+}
+
+func selectCodesAVX2(_ *float32, _ *uint16, _ *byte, _, _ int, _ *byte, _, _ float32) {
+	panic(unsupportedMessage)
+}

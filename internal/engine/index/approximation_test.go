@@ -1,0 +1,287 @@
+package index
+
+import (
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
+)
+
+var (
+	vectorCount = flag.Int("vectors", 1_000_000, "items of BenchmarkSimilarity")
+	vectorModel = flag.String("vector-model", "clustered", "clustered, unclustered, or the prefix of the files PREFIX.items and PREFIX.targets of BenchmarkSimilarity")
+	vectorsCopy = flag.String("save-vectors", "", "prefix of the files to which BenchmarkSimilarity writes its vectors")
+)
+
+// vectorSet is the input of a test of recall. In a file, each vector is little-endian float32: its views, and then 128 numbers.
+type vectorSet struct {
+	items, targets [][]float32
+	views          []int64
+}
+
+const setDimensions = 128
+
+// drawDirection returns a normal vector whose variance falls as a power of the dimension, after a Hadamard rotation, as that of embeddings does.
+func drawDirection(random *rand.Rand) []float32 {
+	direction := make([]float32, setDimensions)
+	for index := range direction {
+		direction[index] = float32(random.NormFloat64()) * directionSpectrum[index]
+	}
+	for width := 1; width < setDimensions; width *= 2 {
+		for index := range direction {
+			if other := index | width; other != index {
+				direction[index], direction[other] = direction[index]+direction[other], direction[index]-direction[other]
+			}
+		}
+	}
+	return direction
+}
+
+var directionSpectrum = func() (spectrum [setDimensions]float32) {
+	for index := range spectrum {
+		spectrum[index] = float32(math.Pow(float64(index+1), -0.35))
+	}
+	return spectrum
+}()
+
+// drawVectorSet gives each item one of 1,000 topics by Zipf's law, one of its 64 subtopics and noise, in equal parts.
+// A target mixes three of those. With isClustered unset, both are only noise. Views follow Zipf's law too.
+func drawVectorSet(itemCount, targetCount int, isClustered bool) (set vectorSet) {
+	const topicCount, subtopicCount = 1000, 64
+	random, centers := rand.New(rand.NewPCG(7, 7)), map[int][]float32{}
+	drawMixture := func(topicDraws int) []float32 {
+		mixture := drawDirection(random)
+		for ; topicDraws > 0 && isClustered; topicDraws-- {
+			topic := int(math.Pow(topicCount+1, random.Float64())) * (subtopicCount + 1)
+			for _, key := range []int{topic, topic + 1 + random.IntN(subtopicCount)} {
+				if centers[key] == nil {
+					centers[key] = drawDirection(random)
+				}
+				for index := range mixture {
+					mixture[index] += centers[key][index]
+				}
+			}
+		}
+		return mixture
+	}
+	for rank := range itemCount {
+		set.items, set.views = append(set.items, drawMixture(1)), append(set.views, 1e9/int64(rank+1))
+	}
+	for range targetCount {
+		set.targets = append(set.targets, drawMixture(3))
+	}
+	return set
+}
+
+func readVectors(t testing.TB, path string) (vectors [][]float32, views []int64) {
+	encoded, err := os.ReadFile(path)
+	assertion.RequireNoError(t, err)
+	numbers := make([]float32, len(encoded)/4)
+	_, err = binary.Decode(encoded, binary.LittleEndian, numbers)
+	assertion.RequireNoError(t, err)
+	for row := range slices.Chunk(numbers, 1+setDimensions) {
+		vectors, views = append(vectors, row[1:]), append(views, int64(row[0]))
+	}
+	return vectors, views
+}
+
+func writeVectors(t testing.TB, path string, vectors [][]float32, views []int64) {
+	var numbers []float32
+	for index, next := range vectors {
+		numbers = append(append(numbers, float32(views[index])), next...)
+	}
+	encoded, _ := binary.Append(nil, binary.LittleEndian, numbers) // The type has a fixed size.
+	assertion.RequireNoError(t, os.WriteFile(path, encoded, 0o600))
+}
+
+// recallFixture is an index of a vectorSet. A third of its items has each language, and one in 5,000 has the creator "niche".
+type recallFixture struct {
+	*fixture
+	vectorSet
+}
+
+func newRecallFixture(t testing.TB, set vectorSet, options Options) recallFixture {
+	options.ShardCount = 16
+	f := recallFixture{newFixture(t, api.Schema{
+		Fields: map[string]api.Field{
+			"embedding": {Type: "vector", Dimensions: setDimensions}, "views": {Type: "counter"}, "unused": {Type: "counter"}, "language": {Type: "keyword"}, "creator": {Type: "keyword"},
+		},
+		RankProfiles: map[string]api.RankProfile{"top": {Weights: map[string]float64{"views": 1}}, "flat": {Weights: map[string]float64{"unused": 1}}},
+	}, options), set}
+	f.index.BeginLoad()
+	for number, numbers := range set.items {
+		f.putItem(number, numbers)
+	}
+	f.index.FinishLoad()
+	return f
+}
+
+func (f *recallFixture) putItem(number int, numbers []float32) {
+	named := map[string]schema.Value{
+		"embedding": newVectorValue(numbers), "views": schema.CounterValue(f.views[number]), "language": schema.StringValue(schema.TypeKeyword, fmt.Sprint(number%3)),
+	}
+	if number%5000 == 4998 {
+		named["creator"] = schema.StringValue(schema.TypeKeyword, "niche")
+	}
+	f.index.Put(fmt.Append(nil, "v", number), f.newValues(named))
+}
+
+// recallCase is a query for one language.
+type recallCase struct {
+	profile    string
+	weight     float64
+	limit      int
+	nicheBoost float64
+}
+
+func (c recallCase) String() string {
+	return fmt.Sprintf("%s/weight=%g/limit=%d/boost=%g", c.profile, c.weight, c.limit, c.nicheBoost)
+}
+
+func (f *recallFixture) newPlan(c recallCase, target int) *query.Plan {
+	plan := &query.Plan{
+		Profile: *f.collection.FindProfile(c.profile), Filters: []query.Condition{f.newInCondition("language", fmt.Sprint(target%3))},
+		Similarity: query.Similarity{Field: f.findField("embedding"), Dimensions: setDimensions, Weight: c.weight, Target: newVectorValue(f.targets[target]).Bytes()},
+	}
+	if c.nicheBoost != 0 {
+		plan.Sources = []query.Source{{Condition: f.newInCondition("creator", "niche"), Boost: c.nicheBoost}, {}}
+	}
+	return plan
+}
+
+// prepareCase searches until the heads and inverted files of a case exist.
+func (f *recallFixture) prepareCase(c recallCase) {
+	for round := range 2 * len(f.targets) {
+		f.repeatSearch(f.newPlan(c, round%len(f.targets)), f.newScope(c.limit), 1)
+		profile := f.index.findProfile(f.collection.FindProfile(c.profile))
+		f.waitUntil("every segment has its inverted file", func() bool {
+			defer f.index.store.Epochs.Exit(f.index.store.Epochs.Enter())
+			return len(profile.ListRequestedFields()) == 0 || profile.HasInvertedFiles(f.findField("embedding"))
+		})
+	}
+}
+
+type recallResult struct {
+	mean, worstTwentieth, approximateShare, meanCandidates float64
+}
+
+// measureRecall compares each target's page with the exact one. It requires that a page without the flag is exact, and that none is short.
+func (f *recallFixture) measureRecall(c recallCase) (result recallResult) {
+	var recalls []float64
+	for target := range f.targets {
+		plan, share := f.newPlan(c, target), 1/float64(len(f.targets))
+		var encoded query.Hits
+		assertion.RequireNoError(f, f.index.Search(plan, f.newScope(c.limit), &encoded))
+		actual, _ := encoded.Decode(nil)
+		plan.Similarity.IsExact = true
+		expected, err := searchIndex(f.index, plan, f.newScope(c.limit))
+		assertion.RequireNoError(f, err)
+		foundCount := len(slices.DeleteFunc(expected, func(hit query.Hit) bool {
+			return !slices.ContainsFunc(actual, func(found query.Hit) bool { return string(found.JSON) == string(hit.JSON) })
+		}))
+		if len(actual) != c.limit || (foundCount < c.limit && !encoded.IsApproximate) {
+			f.Fatalf("%v: target %d has %d hits, %d of the exact ones, and IsApproximate %t", c, target, len(actual), foundCount, encoded.IsApproximate)
+		}
+		recalls = append(recalls, float64(foundCount)/float64(c.limit))
+		result.mean, result.meanCandidates = result.mean+share*recalls[target], result.meanCandidates+share*float64(encoded.Candidates)
+		if encoded.IsApproximate {
+			result.approximateShare += share
+		}
+	}
+	slices.Sort(recalls)
+	for _, recall := range recalls[:len(recalls)/20] {
+		result.worstTwentieth += recall / float64(len(recalls)/20)
+	}
+	return result
+}
+
+func TestApproximatePagesHaveMostExactHits(t *testing.T) {
+	const itemCount = 45_000
+	f := newRecallFixture(t, drawVectorSet(itemCount, 40, true), Options{MaxSegmentEntities: 30_000})
+	checkCases := func() {
+		for _, c := range []recallCase{{"top", 10, 50, 0}, {"top", 10, 20, 15}, {"top", 60, 50, 0}, {"flat", 1, 50, 0}, {"flat", 1, 5, 0}, {"flat", 1, 20, 0.5}} {
+			f.prepareCase(c)
+			if result := f.measureRecall(c); result.mean < 0.95 || result.approximateShare == 0 || result.meanCandidates > itemCount/6 {
+				t.Errorf("%v has %+v, expected a recall of 0.95, and approximate pages from under %d candidates", c, result, itemCount/6)
+			}
+		}
+	}
+	checkCases()
+	for number := range itemCount {
+		f.putItem(number, f.items[itemCount-1-number])
+	}
+	checkCases()
+}
+
+func TestChangedVectorIsFoundAtOnce(t *testing.T) {
+	f := newRecallFixture(t, drawVectorSet(20_000, 12, true), Options{})
+	for _, c := range []recallCase{{"flat", 1, 10, 0}, {"top", 30, 10, 0}} {
+		f.prepareCase(c)
+		for target, numbers := range f.targets {
+			for _, stored := range [][]float32{numbers, f.items[300+target]} {
+				f.putItem(300+target, stored)
+				hits, err := searchIndex(f.index, f.newPlan(c, target), f.newScope(c.limit))
+				if isFirst := err == nil && string(hits[0].ID) == fmt.Sprint("v", 300+target); isFirst != slices.Equal(stored, numbers) {
+					t.Fatalf("%v: whether v%d is the first hit is %t with error %v, expected that only while it has the target's vector", c, 300+target, isFirst, err)
+				}
+			}
+		}
+	}
+}
+
+// BenchmarkSimilarity reports the time and the recall of searches with one core. A case with writes replaces one vector for each search, within that time.
+func BenchmarkSimilarity(b *testing.B) {
+	var set vectorSet
+	if *vectorModel == "clustered" || *vectorModel == "unclustered" {
+		set = drawVectorSet(*vectorCount, 300, *vectorModel == "clustered")
+	} else {
+		set.items, set.views = readVectors(b, *vectorModel+".items")
+		set.targets, _ = readVectors(b, *vectorModel+".targets")
+	}
+	if *vectorsCopy != "" {
+		writeVectors(b, *vectorsCopy+".items", set.items, set.views)
+		writeVectors(b, *vectorsCopy+".targets", set.targets, make([]int64, len(set.targets)))
+	}
+	f := newRecallFixture(b, set, Options{})
+	for _, c := range []recallCase{
+		{"flat", 1, 50, 0}, {"flat", 1, 10, 0}, {"flat", 1, 50, 0.2}, {"top", 4, 50, 0}, {"top", 10, 50, 0}, {"top", 10, 200, 4},
+		{"top", 20, 50, 0}, {"top", 40, 50, 0}, {"top", 100, 50, 0},
+	} {
+		b.Run(c.String(), func(b *testing.B) { f.benchmarkCase(b, c, false) })
+	}
+	b.Run("writes", func(b *testing.B) { f.benchmarkCase(b, recallCase{"flat", 1, 50, 0}, true) })
+}
+
+func (f *recallFixture) benchmarkCase(b *testing.B, c recallCase, hasWrites bool) {
+	start := time.Now()
+	f.prepareCase(c)
+	preparation, random := time.Since(start), rand.New(rand.NewPCG(1, 1))
+	var plans []*query.Plan
+	for target := range f.targets {
+		plans = append(plans, f.newPlan(c, target))
+	}
+	var hits query.Hits
+	for round, scope := 0, f.newScope(c.limit); b.Loop(); round++ {
+		if hasWrites {
+			f.putItem(random.IntN(len(f.items)), f.items[random.IntN(len(f.items))])
+		}
+		hits.Reset()
+		assertion.RequireNoError(b, f.index.Search(plans[round%len(plans)], scope, &hits))
+	}
+	result := f.measureRecall(c)
+	b.ReportMetric(result.mean, "recall")
+	b.ReportMetric(result.worstTwentieth, "worst-5%")
+	b.ReportMetric(result.approximateShare, "approximate")
+	b.ReportMetric(result.meanCandidates, "rows")
+	b.ReportMetric(preparation.Seconds(), "prepare-s")
+}

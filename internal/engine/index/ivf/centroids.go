@@ -1,0 +1,170 @@
+package ivf
+
+import (
+	"math"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/engine/index/simd"
+	"github.com/feeddb/feeddb/internal/model/vector"
+)
+
+const (
+	iterationCount = 5
+	// Beyond maxUngroupedCount centroids, a vector is compared only with those of its probedGroupCount nearest groups.
+	maxUngroupedCount = 256
+	probedGroupCount  = 5
+)
+
+// Matrix holds vectors for comparing one target with all of them.
+type Matrix struct {
+	simd.DotBlocks
+	Scales []float32 // Of each vector. That of an unknown one is 0.
+}
+
+// NewMatrix returns an empty matrix with room for capacity vectors.
+func NewMatrix(dimensions, capacity int) Matrix {
+	return Matrix{simd.NewDotBlocks(dimensions, capacity), make([]float32, 0, capacity)}
+}
+
+// Append adds a vector, or an unknown one for nil.
+func (m *Matrix) Append(added vector.Vector) {
+	if added == nil {
+		m.DotBlocks.Append(nil)
+		m.Scales = append(m.Scales, 0)
+		return
+	}
+	m.DotBlocks.Append(added.Components())
+	m.Scales = append(m.Scales, added.Scale())
+}
+
+// AppendFrom adds the vector of source at index.
+func (m *Matrix) AppendFrom(source *Matrix, index int) {
+	m.DotBlocks.AppendFrom(&source.DotBlocks, index)
+	m.Scales = append(m.Scales, source.Scales[index])
+}
+
+// ExtendDots appends the products of target and whole blocks of vectors to dots, until it has at least count.
+func (m *Matrix) ExtendDots(dots []int32, target *simd.DotQuery, count int) []int32 {
+	start, end := len(dots), simd.CountBlocks(count)*simd.BlockLength
+	if start >= end {
+		return dots
+	}
+	dots = slices.Grow(dots, end-start)[:end]
+	m.ComputeDots(dots[start:], target, start/simd.BlockLength)
+	return dots
+}
+
+func newMatrixOf(vectors []vector.Vector) Matrix {
+	matrix := NewMatrix(len(vectors[0].Components()), len(vectors))
+	for _, next := range vectors {
+		matrix.Append(next)
+	}
+	return matrix
+}
+
+// assigner finds about the nearest centroid of a vector. It is not safe for concurrent use.
+type assigner struct {
+	groups       []centroidGroup
+	groupCenters Matrix // Empty if there is one group.
+	target       simd.DotQuery
+	dots         []int32
+	yielder      concurrency.Yielder
+}
+
+type centroidGroup struct {
+	Matrix
+	indexes []int32 // Among all centroids.
+}
+
+// neighbour is an index with its dot product, in units of the target's scale.
+type neighbour struct {
+	index int32
+	dot   float32
+}
+
+func newAssigner(centroids []vector.Vector) *assigner {
+	a, dimensions := &assigner{groups: make([]centroidGroup, 1)}, len(centroids[0].Components())
+	findGroup := func(vector.Vector) (int32, float32) { return 0, 0 }
+	if len(centroids) > maxUngroupedCount {
+		centers := trainCentroids(centroids, min(int(2*math.Sqrt(float64(len(centroids)))), maxUngroupedCount))
+		a.groups, a.groupCenters, findGroup = make([]centroidGroup, len(centers)), newMatrixOf(centers), newAssigner(centers).findNearest
+	}
+	for index, centroid := range centroids {
+		position, _ := findGroup(centroid)
+		group := &a.groups[position]
+		if group.indexes == nil {
+			group.Matrix = NewMatrix(dimensions, 0)
+		}
+		group.Append(centroid)
+		group.indexes = append(group.indexes, int32(index))
+	}
+	return a
+}
+
+// findNearest returns the index of a centroid, and its cosine with target.
+func (a *assigner) findNearest(target vector.Vector) (index int32, cosine float32) {
+	a.target.Reset(target.Components())
+	best := neighbour{dot: -math.MaxFloat32}
+	var memory [probedGroupCount]neighbour
+	for _, probed := range a.selectGroups(memory[:0]) {
+		group := &a.groups[probed.index]
+		a.dots = group.ExtendDots(a.dots[:0], &a.target, group.Len())
+		for position, scale := range group.Scales {
+			if dot := float32(a.dots[position]) * scale; dot > best.dot {
+				best = neighbour{group.indexes[position], dot}
+			}
+		}
+		a.yielder.Advance(group.Len())
+	}
+	return best.index, best.dot * target.Scale()
+}
+
+// selectGroups fills the capacity of nearest with the groups that are nearest to the target, and not empty.
+func (a *assigner) selectGroups(nearest []neighbour) []neighbour {
+	if len(a.groups) == 1 {
+		return append(nearest, neighbour{})
+	}
+	a.dots = a.groupCenters.ExtendDots(a.dots[:0], &a.target, len(a.groups))
+	minDot := float32(-math.MaxFloat32)
+	for index, scale := range a.groupCenters.Scales {
+		dot := float32(a.dots[index]) * scale
+		if dot <= minDot || a.groups[index].indexes == nil {
+			continue
+		}
+		nearest = append(nearest[:min(len(nearest), cap(nearest)-1)], neighbour{int32(index), dot})
+		for position := len(nearest) - 1; position > 0 && nearest[position-1].dot < dot; position-- {
+			nearest[position], nearest[position-1] = nearest[position-1], nearest[position]
+		}
+		if len(nearest) == cap(nearest) {
+			minDot = nearest[len(nearest)-1].dot
+		}
+	}
+	return nearest
+}
+
+// trainCentroids runs spherical k-means. It starts from count evenly spaced elements of sample, which has at least that many.
+func trainCentroids(sample []vector.Vector, count int) []vector.Vector {
+	centroids, dimensions := make([]vector.Vector, count), len(sample[0].Components())
+	for index := range centroids {
+		centroids[index] = sample[index*len(sample)/count]
+	}
+	sums := make([]float32, count*dimensions)
+	for range iterationCount {
+		clear(sums)
+		assigner := newAssigner(centroids)
+		for _, next := range sample {
+			index, _ := assigner.findNearest(next)
+			sum, scale := sums[int(index)*dimensions:][:dimensions], next.Scale()
+			for dimension, component := range next.Components() {
+				sum[dimension] += float32(int8(component)) * scale
+			}
+		}
+		for index := range centroids {
+			if mean, err := vector.AppendQuantized(nil, sums[index*dimensions:][:dimensions]); err == nil { // Otherwise it has no members.
+				centroids[index] = mean
+			}
+		}
+	}
+	return centroids
+}

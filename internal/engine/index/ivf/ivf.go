@@ -1,0 +1,196 @@
+// Package ivf is an inverted file of the vectors of one segment: k-means divides them into lists, and a search reads the lists
+// whose centroids are nearest to its target. It only proposes ranks. Scores come from the entities' own vectors.
+//
+// An entry keeps its residual, the difference to its centroid, in 2 bits a dimension. With its rank and a scale, one of 128
+// dimensions takes 40 bytes. Centroids belong to one segment, so nothing is trained across nodes, and none outlives the vectors
+// that it was trained on.
+package ivf
+
+import (
+	"iter"
+	"math"
+
+	"github.com/feeddb/feeddb/internal/base/offheap"
+	"github.com/feeddb/feeddb/internal/engine/index/simd"
+	"github.com/feeddb/feeddb/internal/model/vector"
+)
+
+const (
+	meanListLength = 256
+	// A search compares its target with every centroid, so there are at most listsPerRoot times the square root of the entries.
+	listsPerRoot   = 4
+	samplesPerList = 32
+
+	// A code is a component of a residual, in steps of the residual's root mean square, plus codeCenter and rounded.
+	// That step has the least error for normally distributed components: codeError steps, as a standard deviation.
+	codeCenter = simd.MaxCode / 2.0
+	codeError  = 0.37
+)
+
+// Index is immutable.
+type Index struct {
+	Lists     []List
+	centroids Matrix
+	// spreads holds the root mean square of the residuals in each dimension. Dividing by it lets one step suit all dimensions.
+	spreads    []float32
+	blockBytes int
+	blocks     offheap.Buffer[byte] // Their labels are ranks, which ascend within a list.
+}
+
+// List is the entries of one centroid.
+type List struct {
+	Length     int32
+	MiddleRank uint32
+	firstBlock int32
+	// meanCosine is that of the entries with the centroid, which times meanCosine is the origin of their residuals.
+	meanCosine float32
+	meanStep   float32
+}
+
+// Source iterates over every stride-th rank of a segment that has a vector. A vector is valid until the next one.
+type Source func(stride int) iter.Seq2[uint32, vector.Vector]
+
+// unassigned stands for the list of a rank without a vector.
+const unassigned = -1
+
+// Build returns the index of about vectorCount vectors among rankCount ranks. It reads source three times, and leaves out
+// a rank that is absent in one of those passes.
+func Build(source Source, rankCount, vectorCount int) *Index {
+	listCount := max(min(vectorCount/meanListLength, int(listsPerRoot*math.Sqrt(float64(vectorCount)))), 1)
+	sample := readSample(source, max(vectorCount/(samplesPerList*listCount), 1))
+	if len(sample) == 0 {
+		return &Index{}
+	}
+	centroids := trainCentroids(sample, min(listCount, len(sample)))
+	x := &Index{Lists: make([]List, len(centroids)), centroids: newMatrixOf(centroids), blockBytes: simd.MeasureCodeBlock(len(sample[0].Components()))}
+	listIndexes := offheap.NewBuffer[int32](rankCount)
+	defer listIndexes.Free()
+	x.assignLists(source, centroids, listIndexes.Items)
+	x.measureSpreads(sample, centroids)
+	x.encodeEntries(source, centroids, listIndexes.Items)
+	return x
+}
+
+func readSample(source Source, stride int) (sample []vector.Vector) {
+	const chunkBytes = 256 << 10
+	var memory []byte
+	for _, next := range source(stride) {
+		if len(next) > cap(memory)-len(memory) {
+			memory = make([]byte, 0, chunkBytes)
+		}
+		memory = append(memory, next...)
+		sample = append(sample, memory[len(memory)-len(next):])
+	}
+	if len(sample) == 0 && stride > 1 { // The ranks with vectors follow a pattern.
+		return readSample(source, 1)
+	}
+	return sample
+}
+
+// assignLists sets listIndexes and the lists' positions, and allocates their blocks.
+func (x *Index) assignLists(source Source, centroids []vector.Vector, listIndexes []int32) {
+	for rank := range listIndexes {
+		listIndexes[rank] = unassigned
+	}
+	assigner := newAssigner(centroids)
+	for rank, next := range source(1) {
+		index, cosine := assigner.findNearest(next)
+		list := &x.Lists[index]
+		listIndexes[rank], list.Length = index, list.Length+1
+		list.meanCosine += (cosine - list.meanCosine) / float32(list.Length)
+	}
+	blockCount := 0
+	for index := range x.Lists {
+		x.Lists[index].firstBlock = int32(blockCount)
+		blockCount += simd.CountBlocks(int(x.Lists[index].Length))
+	}
+	x.blocks = offheap.NewHugeBuffer[byte](blockCount * x.blockBytes)
+}
+
+func (x *Index) measureSpreads(sample, centroids []vector.Vector) {
+	const maxSampleCount, minSpread = 2048, 1e-4
+	x.spreads = make([]float32, len(sample[0].Components()))
+	assigner, stride := newAssigner(centroids), len(sample)/maxSampleCount+1
+	for position := 0; position < len(sample); position += stride {
+		next := sample[position]
+		index, _ := assigner.findNearest(next)
+		origin, originScale := centroids[index].Components(), centroids[index].Scale()*x.Lists[index].meanCosine
+		for dimension, component := range next.Components() {
+			residual := float32(int8(component))*next.Scale() - float32(int8(origin[dimension]))*originScale
+			x.spreads[dimension] += residual * residual
+		}
+	}
+	for dimension, sum := range x.spreads {
+		x.spreads[dimension] = float32(math.Sqrt(float64(sum)*float64(stride)/float64(len(sample)))) + minSpread
+	}
+}
+
+func (x *Index) encodeEntries(source Source, centroids []vector.Vector, listIndexes []int32) {
+	e := newEncoder(x.spreads)
+	for index := range x.Lists {
+		x.Lists[index].Length = 0
+	}
+	for rank, next := range source(1) {
+		if listIndexes[rank] == unassigned {
+			continue
+		}
+		list := &x.Lists[listIndexes[rank]]
+		step := e.encodeResidual(next, centroids[listIndexes[rank]], list.meanCosine)
+		position := int(list.firstBlock)*simd.BlockLength + int(list.Length)
+		simd.StoreCodes(x.blocks.Items[position/simd.BlockLength*x.blockBytes:], position%simd.BlockLength, e.codes, step, rank)
+		list.Length++
+		list.meanStep += (step - list.meanStep) / float32(list.Length)
+	}
+	for index := range x.Lists {
+		if list := &x.Lists[index]; list.Length > 0 {
+			list.MiddleRank = x.loadRank(int(list.firstBlock)*simd.BlockLength + int(list.Length)/2)
+		}
+	}
+}
+
+// loadRank returns that of the entry at position among the lanes of all blocks.
+func (x *Index) loadRank(position int) uint32 {
+	return simd.LoadLabel(x.blocks.Items, (position/simd.BlockLength+1)*x.blockBytes, position%simd.BlockLength)
+}
+
+// encoder holds the memory of encodeResidual.
+type encoder struct {
+	inverseSpreads, residual []float32
+	codes                    []uint8
+}
+
+func newEncoder(spreads []float32) *encoder {
+	e := &encoder{residual: make([]float32, len(spreads)), codes: make([]uint8, len(spreads)+-len(spreads)&(simd.CodeRowDimensions-1))}
+	for _, spread := range spreads {
+		e.inverseSpreads = append(e.inverseSpreads, 1/spread)
+	}
+	return e
+}
+
+// encodeResidual sets codes, and returns the step with which they estimate the product of the residual and any target without bias.
+func (e *encoder) encodeResidual(encoded, centroid vector.Vector, meanCosine float32) (step float32) {
+	residuals := e.residual
+	components, origin, inverseSpreads := encoded.Components()[:len(residuals)], centroid.Components()[:len(residuals)], e.inverseSpreads[:len(residuals)]
+	scale, originScale, squaredLength := encoded.Scale(), centroid.Scale()*meanCosine, float32(0)
+	for dimension := range residuals {
+		residual := (float32(int8(components[dimension]))*scale - float32(int8(origin[dimension]))*originScale) * inverseSpreads[dimension]
+		residuals[dimension], squaredLength = residual, squaredLength+residual*residual
+	}
+	if squaredLength < 1e-12 {
+		return 0
+	}
+	inverseStep, product, codes := float32(math.Sqrt(float64(len(residuals))/float64(squaredLength))), float32(0), e.codes[:len(residuals)]
+	for dimension, residual := range residuals {
+		code := min(max(int32(residual*inverseStep+codeCenter+0.5), 0), simd.MaxCode)
+		codes[dimension], product = uint8(code), product+(float32(code)-codeCenter)*residual
+	}
+	return squaredLength / product
+}
+
+// SizeBytes returns the memory of the index.
+func (x *Index) SizeBytes() int {
+	return len(x.blocks.Items) + len(x.Lists)*(24+len(x.spreads))
+}
+
+// Free releases the memory. There must be no reader.
+func (x *Index) Free() { x.blocks.Free() }

@@ -1,0 +1,99 @@
+package ivf
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/feeddb/feeddb/internal/base/prefetch"
+	"github.com/feeddb/feeddb/internal/engine/index/simd"
+	"github.com/feeddb/feeddb/internal/model/vector"
+)
+
+const (
+	// errorMargin is the number of standard deviations of an estimate's error by which Match.Cosine exceeds the estimate.
+	errorMargin = 1.5
+	// bestEntryDeviations is about the number of standard deviations by which the best entry of a list exceeds its mean.
+	bestEntryDeviations = 2
+
+	chunkBlocks = 16
+	// prefetchedBytes is the distance at which the kernels prefetch.
+	prefetchedBytes = 2304
+)
+
+// Scanner reads the lists of one Index for one target. It reuses its memory.
+type Scanner struct {
+	*Index
+	targetScale  float32
+	centroidDots []int32
+	// weighted is the target times the index's spreads. Its product with codes, plus offset and times their step, is in units of unit.
+	weighted     simd.DotQuery
+	components   []byte
+	unit, offset float32
+	deviation    float32 // Of the cosines of a list whose meanStep is 1.
+
+	estimates [chunkBlocks * simd.BlockLength]float32
+	masks     [chunkBlocks]uint16
+}
+
+// Match is an entry whose cosine is probably at most Cosine.
+type Match struct {
+	Rank   uint32
+	Cosine float32
+}
+
+// Reset compares target, which prepared holds too, with the centroids of index.
+func (s *Scanner) Reset(index *Index, target vector.Vector, prepared *simd.DotQuery) {
+	s.Index, s.targetScale = index, target.Scale()
+	s.centroidDots = index.centroids.ExtendDots(s.centroidDots[:0], prepared, len(index.Lists))
+	largest, squaredLength := float32(math.SmallestNonzeroFloat32), float32(0)
+	for dimension, spread := range index.spreads {
+		weighted := float32(int8(target.Components()[dimension])) * spread
+		largest, squaredLength = max(largest, weighted, -weighted), squaredLength+weighted*weighted
+	}
+	s.components = slices.Grow(s.components[:0], len(index.spreads))[:len(index.spreads)]
+	for dimension, spread := range index.spreads {
+		s.components[dimension] = byte(int8(math.RoundToEven(float64(float32(int8(target.Components()[dimension])) * spread / largest * vector.MaxComponent))))
+	}
+	s.weighted.Reset(s.components)
+	s.unit, s.deviation = largest/vector.MaxComponent*s.targetScale, float32(math.Sqrt(float64(squaredLength)))*s.targetScale
+	s.offset = errorMargin*codeError*s.deviation/s.unit - codeCenter*float32(s.weighted.Sum())
+}
+
+func (s *Scanner) getMeanCosine(list int) float32 {
+	return float32(s.centroidDots[list]) * s.centroids.Scales[list] * s.targetScale * s.Lists[list].meanCosine
+}
+
+// EstimateBestCosine returns about the highest cosine of the target and an entry of a list.
+func (s *Scanner) EstimateBestCosine(list int) float32 {
+	return s.getMeanCosine(list) + bestEntryDeviations*s.deviation*s.Lists[list].meanStep
+}
+
+// PrefetchList precedes AppendMatches.
+func (s *Scanner) PrefetchList(list int) {
+	blocks := s.blocks.Items[int(s.Lists[list].firstBlock)*s.blockBytes:]
+	prefetch.Slice(blocks[:min(len(blocks), prefetchedBytes)])
+}
+
+// AppendMatches appends the entries of a list that may reach the cosine which findMinCosine returns for the ranks from a given one on.
+func (s *Scanner) AppendMatches(matches []Match, list int, findMinCosine func(rank uint32) float64) []Match {
+	meanCosine, block := s.getMeanCosine(list), int(s.Lists[list].firstBlock)
+	end := block*simd.BlockLength + int(s.Lists[list].Length)
+	// The first ranks of a list have by far the highest bounds, so the first chunk is short.
+	for blockCount := 2; block*simd.BlockLength < end; block, blockCount = block+blockCount, chunkBlocks {
+		minCosine := findMinCosine(s.loadRank(block * simd.BlockLength))
+		if minCosine > 1 {
+			break
+		}
+		masks := s.masks[:min(blockCount, simd.CountBlocks(end)-block)]
+		s.weighted.SelectCodes(s.estimates[:], masks, s.blocks.Items[block*s.blockBytes:], s.offset, (float32(minCosine)-meanCosine)/s.unit)
+		for offset, mask := range masks {
+			for ; mask != 0; mask &= mask - 1 {
+				if lane := offset*simd.BlockLength + bits.TrailingZeros16(mask); block*simd.BlockLength+lane < end {
+					matches = append(matches, Match{s.loadRank(block*simd.BlockLength + lane), meanCosine + s.estimates[lane]*s.unit})
+				}
+			}
+		}
+	}
+	return matches
+}

@@ -1,0 +1,205 @@
+package ranking
+
+import (
+	"iter"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
+	"github.com/feeddb/feeddb/internal/base/offheap"
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/engine/index/ivf"
+	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/vector"
+)
+
+// Only searches in which similarity outweighs the base scores need an inverted file, so segments have none until one asks.
+// The existing segments then get theirs in the background, and new ones before they are published, until no search has asked for demandLifetime.
+
+const demandLifetime = 24 * time.Hour
+
+// invertedFileDemand records the vector fields whose inverted files searches use. It is safe for concurrent use.
+type invertedFileDemand struct {
+	requestedAt [schema.MaxFields]atomic.Int64 // In Unix seconds, by field.
+	isBuilding  atomic.Bool
+}
+
+// invertedFiles holds those of one segment.
+type invertedFiles struct {
+	byField atomic.Pointer[[]*ivf.Index]
+	mutex   sync.Mutex // Guards isFreed and stores to byField.
+	isFreed bool
+}
+
+// FindInvertedFile returns nil if the segment has none for field.
+func (f *invertedFiles) FindInvertedFile(field schema.FieldID) *ivf.Index {
+	if files := f.byField.Load(); files != nil && int(field) < len(*files) {
+		return (*files)[field]
+	}
+	return nil
+}
+
+// addInvertedFile takes the ownership of added.
+func (f *invertedFiles) addInvertedFile(field schema.FieldID, added *ivf.Index) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isFreed {
+		added.Free()
+		return
+	}
+	files := slices.Clone(f.listInvertedFiles())
+	files = append(files, make([]*ivf.Index, max(int(field)+1-len(files), 0))...)
+	files[field] = added
+	f.byField.Store(&files)
+}
+
+// listInvertedFiles returns a list by field, with nil for none.
+func (f *invertedFiles) listInvertedFiles() []*ivf.Index {
+	if files := f.byField.Load(); files != nil {
+		return *files
+	}
+	return nil
+}
+
+func (f *invertedFiles) measureInvertedFiles() (sizeBytes int) {
+	for _, file := range f.listInvertedFiles() {
+		if file != nil {
+			sizeBytes += file.SizeBytes()
+		}
+	}
+	return sizeBytes
+}
+
+func (f *invertedFiles) freeInvertedFiles() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, file := range f.listInvertedFiles() {
+		if file != nil {
+			file.Free()
+		}
+	}
+	f.isFreed = true
+}
+
+// RequestInvertedFiles gives every segment an inverted file of field, without waiting for that. The caller is within an epoch.
+func (r *Ranking) RequestInvertedFiles(field schema.FieldID) {
+	if now := time.Now().Unix(); r.demand.requestedAt[field].Load() != now {
+		r.demand.requestedAt[field].Store(now)
+	}
+	if !r.HasInvertedFiles(field) && r.demand.isBuilding.CompareAndSwap(false, true) {
+		r.RunInBackground(func() {
+			defer r.demand.isBuilding.Store(false)
+			for _, field := range r.ListRequestedFields() {
+				for !r.isClosed.Load() && r.addMissingFile(field) {
+				}
+			}
+		})
+	}
+}
+
+// ListRequestedFields returns the fields for which new segments get an inverted file.
+func (r *Ranking) ListRequestedFields() (fields []schema.FieldID) {
+	oldest := time.Now().Add(-demandLifetime).Unix()
+	for field := range r.store.Layout().Fields {
+		if r.demand.requestedAt[field].Load() > oldest {
+			fields = append(fields, schema.FieldID(field))
+		}
+	}
+	return fields
+}
+
+func (r *Ranking) findSegmentWithoutFile(field schema.FieldID) *Segment {
+	for _, segment := range r.View().Segments {
+		if segment.FindInvertedFile(field) == nil {
+			return segment
+		}
+	}
+	return nil
+}
+
+// addMissingFile reports whether a segment lacked one. It works on a copy of the segment's slots, because an epoch that
+// lasted for the whole build would keep the memory of every record that is replaced meanwhile.
+func (r *Ranking) addMissingFile(field schema.FieldID) (isAdded bool) {
+	epoch := r.store.Epochs.Enter()
+	segment := r.findSegmentWithoutFile(field)
+	if segment == nil {
+		r.store.Epochs.Exit(epoch)
+		return false
+	}
+	slots, vectorCount := offheap.NewBuffer[uint32](segment.Len()), segment.CountVectors(field)
+	defer slots.Free()
+	copy(slots.Items, segment.slots.Items)
+	r.store.Epochs.Exit(epoch)
+	segment.addInvertedFile(field, r.buildInvertedFile(field, slots.Items, vectorCount))
+	return true
+}
+
+// addRequestedFiles completes a segment that is not published yet.
+func (r *Ranking) addRequestedFiles(segment *Segment) {
+	for _, field := range r.ListRequestedFields() {
+		segment.addInvertedFile(field, r.buildInvertedFile(field, segment.slots.Items, segment.CountVectors(field)))
+	}
+}
+
+// CountVectors returns the number of entries that had a vector in field when the segment was built.
+func (s *Segment) CountVectors(field schema.FieldID) int {
+	if term := s.FindTerm(entity.TermKey(field, entity.PresenceKey)); term != nil {
+		return s.CountRanks(term)
+	}
+	return 0
+}
+
+// buildInvertedFile reads the present vector of each slot. If that is not the entry's, the entry is outdated, and no search uses it.
+func (r *Ranking) buildInvertedFile(field schema.FieldID, taggedSlots []uint32, vectorCount int) *ivf.Index {
+	if vectorCount == 0 {
+		return new(ivf.Index)
+	}
+	return ivf.Build(func(stride int) iter.Seq2[uint32, vector.Vector] {
+		return func(yield func(uint32, vector.Vector) bool) {
+			var yielder concurrency.Yielder
+			for start := 0; start < len(taggedSlots) && !r.isClosed.Load(); start += batchLength * stride {
+				if !r.visitVectors(field, taggedSlots[:min(start+batchLength*stride, len(taggedSlots))], start, stride, yield) {
+					return
+				}
+				yielder.Advance(64 * batchLength)
+			}
+		}
+	}, len(taggedSlots), vectorCount)
+}
+
+// visitVectors passes the vectors of every stride-th rank from start on to visit, until that returns false.
+func (r *Ranking) visitVectors(id schema.FieldID, taggedSlots []uint32, start, stride int, visit func(uint32, vector.Vector) bool) (isComplete bool) {
+	defer r.store.Epochs.Exit(r.store.Epochs.Enter())
+	layout := r.store.Layout()
+	for rank := start; rank < len(taggedSlots); rank += stride {
+		layout.PrefetchRow(taggedSlots[rank] &^ risingFlag)
+	}
+	for rank := start; rank < len(taggedSlots); rank += stride {
+		r.store.PrefetchRecordOf(layout, taggedSlots[rank]&^risingFlag)
+	}
+	for rank := start; rank < len(taggedSlots); rank += stride {
+		if reference := layout.LoadReference(taggedSlots[rank] &^ risingFlag); reference != 0 {
+			if body, isPresent := r.store.Record(reference).Body(&layout.Fields[id]); isPresent && !visit(uint32(rank), body) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// CountRanksFrom returns the number of entries of the segments whose bounds are at least minBound.
+func (v *View) CountRanksFrom(minBound float64) (count int) {
+	for _, segment := range v.Segments {
+		step := sort.Search(len(segment.bounds), func(step int) bool { return segment.bounds[step] < minBound })
+		count += min(findStepStart(step), segment.Len())
+	}
+	return count
+}
+
+// HasInvertedFiles reports whether every segment has one for field. The caller is within an epoch.
+func (r *Ranking) HasInvertedFiles(field schema.FieldID) bool {
+	return r.findSegmentWithoutFile(field) == nil
+}
