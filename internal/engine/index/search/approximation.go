@@ -49,7 +49,7 @@ func (s *searcher) beginApproximation() {
 		return
 	}
 	a.readCount, a.nextCheckCount, s.files.isStarted, s.files.scannedCount = 0, minReadCount, false, 0
-	if s.isRankOrderUseless() {
+	if len(s.sources.conditions) == 0 && s.isRankOrderUseless() {
 		s.searchInvertedFiles()
 	}
 }
@@ -78,7 +78,7 @@ func (s *searcher) shortenTraversal() {
 	case !s.top.isFull() || s.mayBoostAlone(0):
 	case s.estimateLoss() <= maxLoss*float64(s.top.limit):
 		s.queue, a.isApplied = s.queue[:0], true
-	case !s.mayBoostAlone(1) && s.hasSpentFileCost():
+	case !s.mayBoostAlone(1) && (s.hasSpentFileCost() || s.isRankOrderUseless()):
 		s.searchInvertedFiles()
 	}
 }
@@ -89,19 +89,19 @@ func (s *searcher) mayBoostAlone(deviations float64) bool {
 	return s.similarity.lowerBound(s.queue[0].bound, cosines.getMean()+deviations*cosines.getDeviation()) >= s.top.threshold
 }
 
-// findUnreadBound returns the highest base score that an unread entity can have.
-func (s *searcher) findUnreadBound() float64 {
-	unreadBound := math.Inf(-1)
+// findUnreadBounds returns the highest base score and the highest boost of the unread entities that may enter the result.
+func (s *searcher) findUnreadBounds() (baseScore, highestBoost float64) {
+	baseScore, highestBoost = math.Inf(-1), math.Inf(-1)
 	for _, queued := range s.queue {
 		boost := s.sources.maxBoost
 		if pending := &s.tasks[queued.index]; pending.plan != nil {
 			boost = pending.boost
 		}
 		if queued.bound >= s.top.threshold {
-			unreadBound = max(unreadBound, queued.bound-boost)
+			baseScore, highestBoost = max(baseScore, queued.bound-boost), max(highestBoost, boost)
 		}
 	}
-	return unreadBound
+	return baseScore, highestBoost
 }
 
 func (s *searcher) findHighestGain() float64 {
@@ -118,7 +118,8 @@ func (s *searcher) getTailStep() float64 {
 
 // estimateLoss returns the expected number of unread entities that belong in the full result. It may stop counting above maxLoss.
 func (s *searcher) estimateLoss() (loss float64) {
-	unreadBound, limit := s.findUnreadBound(), maxLoss*float64(s.top.limit)
+	unreadBound, _ := s.findUnreadBounds()
+	limit := maxLoss * float64(s.top.limit)
 	readCount := float64(s.view.CountRanksFrom(math.Nextafter(unreadBound, math.Inf(1))))
 	if readCount < minReadCount/2 { // The entities so far are of a few tied scores, or of sources with higher boosts.
 		return math.Inf(1)

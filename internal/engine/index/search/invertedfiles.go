@@ -57,9 +57,6 @@ func (s *searcher) hasSpentFileCost() bool {
 
 // isRankOrderUseless reports whether a traversal would read many entities before their bounds fall noticeably.
 func (s *searcher) isRankOrderUseless() bool {
-	if len(s.sources.conditions) > 0 {
-		return false
-	}
 	highestBound := math.Inf(-1)
 	for _, target := range s.view.Segments {
 		highestBound = max(highestBound, target.Bound(0))
@@ -84,9 +81,10 @@ func (s *searcher) hasInvertedFiles() bool {
 // they are absent or slower. Every candidate that has been proposed must have been evaluated.
 func (s *searcher) searchInvertedFiles() {
 	f := &s.files
-	if f.isStarted || !s.hasInvertedFiles() {
+	if f.isStarted || !s.hasTask() || !s.hasInvertedFiles() {
 		return
 	}
+	_, unreadBoost := s.findUnreadBounds()
 	s.head, s.memtableStart = nil, 0
 	s.resetTraversal()
 	f.isStarted, f.lists, f.scannedCount = true, f.lists[:0], 0
@@ -95,15 +93,16 @@ func (s *searcher) searchInvertedFiles() {
 		kept.row.foundCount = 0
 	}
 	for _, target := range s.view.Segments {
-		if target.Bound(0)+s.sources.maxBoost >= s.top.threshold && !s.openInvertedFile(target) {
+		if target.Bound(0)+s.sources.maxBoost >= s.top.threshold && !s.openInvertedFile(target, unreadBoost) {
 			s.queueTask(task{plan: s.newPlan(target, 0), boost: s.sources.maxBoost}, 0)
 		}
 	}
 	s.scanLists(sortByPriority(f.lists, &s.proposed))
 }
 
-// openInvertedFile adds the lists of a segment. It returns false if the segment has no file, or if reading the rows of all its matches costs less.
-func (s *searcher) openInvertedFile(target *ranking.Segment) (isCovered bool) {
+// openInvertedFile adds the lists of a segment whose unread entities have at most boost.
+// It returns false if the segment has no file, or if reading the rows of all its matches costs less.
+func (s *searcher) openInvertedFile(target *ranking.Segment, boost float64) (isCovered bool) {
 	file, plan := target.FindInvertedFile(s.similarity.field.ID), s.newPlan(target, 0)
 	if file == nil {
 		return false
@@ -122,7 +121,7 @@ func (s *searcher) openInvertedFile(target *ranking.Segment) (isCovered bool) {
 	}
 	scan := s.files.scans.allocate()
 	scan.Reset(file, s.similarity.target, &s.similarity.prepared)
-	scan.cursor = s.openCursor(&task{plan: plan, boost: s.sources.maxBoost})
+	scan.cursor = s.openCursor(&task{plan: plan, boost: boost})
 	for index, list := range file.Lists {
 		if list.Length > 0 {
 			priority := target.Bound(list.MiddleRank) + s.similarity.weight*float64(scan.EstimateBestCosine(index))
