@@ -239,6 +239,31 @@ func TestChangedVectorIsFoundAtOnce(t *testing.T) {
 	}
 }
 
+// The items of the highest ranks give no sign that the last ones are near the target.
+func TestUnpopularNeighboursAreFound(t *testing.T) {
+	const itemCount, neighbourCount = 30_000, 120
+	set := drawVectorSet(itemCount, 20, false)
+	for target, numbers := range set.targets {
+		for _, item := range set.items[itemCount-(target+1)*neighbourCount:][:neighbourCount] {
+			for index := range item {
+				item[index] += 3 * numbers[index]
+			}
+		}
+	}
+	f, c := newRecallFixture(t, set, Options{}), recallCase{"top", 10, 50, 0}
+	f.prepareCase(c)
+	if result := f.measureRecall(c); result.mean < 0.95 || result.approximateShare == 0 {
+		t.Errorf("the result is %+v, expected approximate pages with a recall of 0.95", result)
+	}
+	f.putItem(itemCount/2+1, f.targets[1])
+	for range 100 { // The head comes to cover the write.
+		hits, err := searchIndex(f.index, f.newPlan(c, 1), f.newScope(c.limit))
+		if !slices.ContainsFunc(hits, func(hit query.Hit) bool { return string(hit.ID) == fmt.Sprint("v", itemCount/2+1) }) {
+			t.Fatalf("the hits lack an item that has just got the target's vector; error %v", err)
+		}
+	}
+}
+
 // BenchmarkSimilarity reports the time and the recall of searches with one core. A case with writes replaces one vector for each search, within that time.
 func BenchmarkSimilarity(b *testing.B) {
 	var set vectorSet

@@ -126,7 +126,7 @@ func (r *QueryReply) MeasurePayload() (sizeBytes int) {
 
 func (r *QueryReply) isEmpty(shards *shard.Set) bool {
 	hasViewer := len(r.ViewerLists) > 0 || r.IsViewerUnknown || !r.Drawn.Coverage.Serving.IsEmpty()
-	hasResult := r.Hits.Count > 0 || len(r.Hits.Report) > 0
+	hasResult := r.Hits.Count > 0 || len(r.Hits.Report) > 0 || r.Hits.IsApproximate
 	hasDetails := hasViewer || hasResult || r.YieldTime != 0
 	return !hasDetails && r.IsComplete(shards)
 }

@@ -60,8 +60,13 @@ func (s *Scanner) Reset(index *Index, target vector.Vector, prepared *simd.DotQu
 	s.offset = errorMargin*codeError*s.deviation/s.unit - codeCenter*float32(s.weighted.Sum())
 }
 
+// GetCentroidCosine returns the cosine of the target and the centroid of a list.
+func (s *Scanner) GetCentroidCosine(list int) float32 {
+	return float32(s.centroidDots[list]) * s.centroids.Scales[list] * s.targetScale
+}
+
 func (s *Scanner) getMeanCosine(list int) float32 {
-	return float32(s.centroidDots[list]) * s.centroids.Scales[list] * s.targetScale * s.Lists[list].meanCosine
+	return s.GetCentroidCosine(list) * s.Lists[list].meanCosine
 }
 
 // EstimateBestCosine returns about the highest cosine of the target and an entry of a list.

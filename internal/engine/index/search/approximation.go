@@ -2,6 +2,7 @@ package search
 
 import (
 	"math"
+	"slices"
 )
 
 // A proof must allow every unread entity the cosine 1, and so reads hundreds of times as many entities as can matter.
@@ -11,7 +12,8 @@ import (
 // entity read so far whose gain would lift an unread one into the result is a hit. So a hit stands for the unread ranks that its gain
 // would lift, divided by the ranks read. The gains beyond the highest so far are assumed to become exponentially rarer.
 // Boosts are often far from random, as for a few followed creators, so the search also goes on while a boost alone,
-// with a usual cosine, could lift an entity into the result.
+// with a usual cosine, could lift an entity into the result. Nor are cosines: the neighbours of an unpopular item are
+// unpopular too. So the search finally probes the inverted files.
 
 const (
 	maxLoss = 0.02
@@ -26,6 +28,8 @@ const (
 	unseenSteps = 8
 	// tierTailSteps is the number of steps that the entities outside of a top tier are assumed not to exceed. Their number is unknown.
 	tierTailSteps = 3
+	// neighbourCosine is the cosine that those entities are assumed not to exceed, unless a hit does.
+	neighbourCosine = 0.9
 )
 
 // approximation is the part of a searcher that decides when a search with a similarity ends without a proof.
@@ -75,12 +79,23 @@ func (s *searcher) shortenTraversal() {
 	a := &s.approximation
 	a.nextCheckCount = a.readCount + a.readCount/8
 	switch {
-	case !s.top.isFull() || s.mayBoostAlone(0):
+	case !s.top.isFull() || a.cosines.count < minCosineSamples || s.mayBoostAlone(0):
 	case s.estimateLoss() <= maxLoss*float64(s.top.limit):
-		s.queue, a.isApplied = s.queue[:0], true
+		if s.probeInvertedFiles() {
+			s.dropRankedTasks()
+		}
 	case !s.mayBoostAlone(1) && (s.hasSpentFileCost() || s.isRankOrderUseless()):
 		s.searchInvertedFiles()
 	}
+}
+
+// dropRankedTasks ends the traversal, but for the head's copy of the memtables: no inverted file has their entities.
+func (s *searcher) dropRankedTasks() {
+	s.queue = slices.DeleteFunc(s.queue, func(queued queuedTask) bool {
+		scan := s.tasks[queued.index].cursor
+		return scan == nil || scan.scan != &s.deltaScan
+	})
+	s.approximation.isApplied, s.approximation.nextCheckCount = true, math.MaxInt
 }
 
 // mayBoostAlone reports whether an unread entity can enter the result with a cosine of that many standard deviations above the mean.
@@ -146,11 +161,17 @@ func (s *searcher) estimateUnlikelyBonus() {
 	if !a.isAllowed {
 		return
 	}
-	if !s.top.isFull() || a.readCount < minReadCount {
+	if !s.top.isFull() || a.readCount < minReadCount || a.cosines.count == 0 {
 		a.unlikelyBonus = 0
 		return
 	}
-	likelyBonus := s.findHighestGain() + tierTailSteps*s.getTailStep() - s.sources.maxBoost
+	boostSum := 0.0
+	for _, kept := range s.top.hits {
+		boostSum += kept.row.boost
+	}
+	// No probe can find the close neighbours outside of a top tier. So only their boost is assumed to be that of a usual hit.
+	neighbourGain := boostSum/float64(len(s.top.hits)) + s.maxBonus + s.similarity.weight*(neighbourCosine-1)
+	likelyBonus := max(s.findHighestGain()+tierTailSteps*s.getTailStep(), neighbourGain) - s.sources.maxBoost
 	usualBonus := s.maxBonus + s.similarity.weight*(a.cosines.getMean()-1)
 	a.unlikelyBonus = min(a.unlikelyBonus, max(s.maxBonus-max(likelyBonus, usualBonus), 0))
 }

@@ -16,8 +16,9 @@ import (
 const (
 	// minFileEntries is the number of entries below which a ranking is read whole.
 	minFileEntries = 2 * minReadCount
-	// minScannedEntries keeps a search from ending before its first few lists can show a trend.
+	// A search reads at least minScannedEntries, so that its lists can show a trend, and a probe minProbedEntries.
 	minScannedEntries = 8192
+	minProbedEntries  = 1536
 
 	// A search of the files reads about a tenth of their entries, each in codeNanoseconds, and takes at least minFileNanoseconds.
 	codeNanoseconds    = 2
@@ -29,7 +30,8 @@ const (
 
 // fileSearch is the state of a search of the inverted files. It reuses its memory.
 type fileSearch struct {
-	isStarted    bool // For the current group.
+	isStarted    bool    // For the current group.
+	boost        float64 // The highest of the entities that the search has not read otherwise.
 	scans        pool[fileScan]
 	lists        []candidate // Each has the priority of a list as its bound, the list's index as its rank, and the index of its scan.
 	matches      []ivf.Match
@@ -39,7 +41,8 @@ type fileSearch struct {
 // fileScan reads the inverted file of one segment.
 type fileScan struct {
 	ivf.Scanner
-	cursor *cursor
+	plan   *segmentPlan
+	cursor *cursor // Nil until plan is open, and if nothing matches.
 }
 
 // countEntries returns the number of entries in the segments.
@@ -64,123 +67,171 @@ func (s *searcher) isRankOrderUseless() bool {
 	return s.view.CountRanksFrom(highestBound-flatCosine*s.similarity.weight) >= minFileEntries
 }
 
-// hasInvertedFiles reports whether they cover most entries. It has the missing ones built.
-func (s *searcher) hasInvertedFiles() bool {
-	entryCount, coveredCount := s.countEntries(), 0
-	if entryCount < minFileEntries {
+// beginFileSearch reports whether the current group has not used the files yet, and those cover most entries. It has the missing ones built.
+func (s *searcher) beginFileSearch() bool {
+	f, entryCount, coveredCount := &s.files, s.countEntries(), 0
+	if f.isStarted || !s.hasTask() || entryCount < minFileEntries {
 		return false
 	}
 	s.ranking.RequestInvertedFiles(s.similarity.field.ID)
 	for _, target := range s.view.Segments {
 		coveredCount += target.Len() * toInt(target.FindInvertedFile(s.similarity.field.ID) != nil)
 	}
-	return 2*coveredCount > entryCount
+	if 10*coveredCount < 9*entryCount {
+		return false
+	}
+	f.isStarted, f.lists = true, f.lists[:0]
+	_, f.boost = s.findUnreadBounds()
+	f.scans.reset()
+	for _, kept := range s.top.hits {
+		kept.row.foundCount = 0
+	}
+	return true
 }
 
 // searchInvertedFiles starts the current group's traversal again, if there are files. It leaves only the segments queued for which
 // they are absent or slower. Every candidate that has been proposed must have been evaluated.
 func (s *searcher) searchInvertedFiles() {
-	f := &s.files
-	if f.isStarted || !s.hasTask() || !s.hasInvertedFiles() {
+	if !s.beginFileSearch() {
 		return
 	}
-	_, unreadBoost := s.findUnreadBounds()
 	s.head, s.memtableStart = nil, 0
 	s.resetTraversal()
-	f.isStarted, f.lists, f.scannedCount = true, f.lists[:0], 0
-	f.scans.reset()
-	for _, kept := range s.top.hits {
-		kept.row.foundCount = 0
-	}
 	for _, target := range s.view.Segments {
-		if target.Bound(0)+s.sources.maxBoost >= s.top.threshold && !s.openInvertedFile(target, unreadBoost) {
+		if target.Bound(0)+s.files.boost >= s.top.threshold && !s.addAllLists(target) {
 			s.queueTask(task{plan: s.newPlan(target, 0), boost: s.sources.maxBoost}, 0)
 		}
 	}
-	s.scanLists(sortByPriority(f.lists, &s.proposed))
+	s.scanLists(minScannedEntries)
 }
 
-// openInvertedFile adds the lists of a segment whose unread entities have at most boost.
-// It returns false if the segment has no file, or if reading the rows of all its matches costs less.
-func (s *searcher) openInvertedFile(target *ranking.Segment, boost float64) (isCovered bool) {
-	file, plan := target.FindInvertedFile(s.similarity.field.ID), s.newPlan(target, 0)
-	if file == nil {
+// addAllLists returns false if a segment has no file, or if reading the rows of all its matches costs less.
+func (s *searcher) addAllLists(target *ranking.Segment) (isCovered bool) {
+	scan := s.newFileScan(target)
+	if scan == nil {
 		return false
 	}
-	if plan.isOpen = true; !s.planClauses(plan) {
+	if s.openFileScan(scan); scan.cursor == nil {
 		return true
 	}
-	if isScanCheaper(target.Len()*codeNanoseconds/2, plan.matchRate*float64(target.Len())) || len(file.Lists) == 0 {
+	if isScanCheaper(target.Len()*codeNanoseconds/2, scan.plan.matchRate*float64(target.Len())) {
 		return false
 	}
-	plan.clauses = slices.DeleteFunc(plan.clauses, func(listed *clause) bool {
-		return !listed.isNegated && len(listed.lists) == 1 && listed.count == target.Len()
-	})
-	for _, clause := range plan.clauses {
-		clause.postings = nil // The ranks of a list are far apart, so they probe bitmaps.
-	}
-	scan := s.files.scans.allocate()
-	scan.Reset(file, s.similarity.target, &s.similarity.prepared)
-	scan.cursor = s.openCursor(&task{plan: plan, boost: boost})
-	for index, list := range file.Lists {
+	for index, list := range scan.Lists {
 		if list.Length > 0 {
 			priority := target.Bound(list.MiddleRank) + s.similarity.weight*float64(scan.EstimateBestCosine(index))
 			s.files.lists = append(s.files.lists, candidate{priority, uint32(index), uint32(s.files.scans.usedCount - 1)})
 		}
 	}
-	s.timer.chargeTime(len(file.Lists) * (dotNanoseconds + probeNanoseconds))
 	return true
 }
 
-// sortByPriority returns lists in roughly descending order, in their own memory.
-func sortByPriority(lists []candidate, sorter *proposals) []candidate {
-	return append(lists[:0], sorter.sortRoughly(lists)...)
+// probeInvertedFiles reads the lists that are nearest to the target, and goes on as long as they add hits. It returns false if there are no files.
+// Those lists hold the close neighbours of a target that is unlike every popular entity, which no traversal in rank order can foresee.
+func (s *searcher) probeInvertedFiles() bool {
+	f := &s.files
+	if !s.beginFileSearch() {
+		return f.isStarted
+	}
+	highestCosine := float32(0)
+	for _, target := range s.view.Segments {
+		if target.Bound(0)+f.boost < s.top.threshold {
+			continue
+		}
+		if scan := s.newFileScan(target); scan != nil {
+			highestCosine = f.addNearLists(scan, highestCosine)
+		}
+	}
+	f.lists = slices.DeleteFunc(f.lists, func(list candidate) bool { return !isNear(float32(list.bound), highestCosine) })
+	s.scanLists(minProbedEntries)
+	return true
 }
 
-// scanLists evaluates candidates in rounds, because each evaluation raises the threshold for the next lists.
-func (s *searcher) scanLists(lists []candidate) {
+func isNear(cosine, highestCosine float32) bool { return 2*cosine >= highestCosine }
+
+// addNearLists adds the lists of the last scan whose centroids are about as near as any so far, and returns the highest cosine of one.
+func (f *fileSearch) addNearLists(scan *fileScan, highestCosine float32) float32 {
+	for index := range scan.Lists {
+		if cosine := scan.GetCentroidCosine(index); isNear(cosine, highestCosine) && scan.Lists[index].Length > 0 {
+			f.lists, highestCosine = append(f.lists, candidate{float64(cosine), uint32(index), uint32(f.scans.usedCount - 1)}), max(highestCosine, cosine)
+		}
+	}
+	return highestCosine
+}
+
+// newFileScan compares the target with the centroids of a segment. It returns nil if that has none.
+func (s *searcher) newFileScan(target *ranking.Segment) *fileScan {
+	file := target.FindInvertedFile(s.similarity.field.ID)
+	if file == nil || len(file.Lists) == 0 {
+		return nil
+	}
+	scan := s.files.scans.allocate()
+	scan.plan, scan.cursor = s.newPlan(target, 0), nil
+	scan.Reset(file, s.similarity.target, &s.similarity.prepared)
+	s.timer.chargeTime(len(file.Lists) * (dotNanoseconds + probeNanoseconds))
+	return scan
+}
+
+func (s *searcher) openFileScan(scan *fileScan) {
+	plan := scan.plan
+	if plan.isOpen = true; !s.planClauses(plan) {
+		return
+	}
+	hasAllRanks := func(listed *clause) bool {
+		return !listed.isNegated && len(listed.lists) == 1 && listed.count == int(plan.rankCount)
+	}
+	plan.clauses = slices.DeleteFunc(plan.clauses, hasAllRanks)
+	scan.cursor = s.openCursor(&task{plan: plan, boost: s.files.boost})
+}
+
+// scanLists reads at least minCount entries of the lists. It evaluates candidates in rounds, because each raises the threshold for the next lists.
+func (s *searcher) scanLists(minCount int) {
 	f := &s.files
-	for len(lists) > 0 && !s.timer.hasExpired {
+	lists := append(f.lists[:0], s.proposed.sortRoughly(f.lists)...)
+	for len(lists) > 0 && !s.timer.hasExpired && !s.hasScannedEnough(minCount) {
 		roundEnd, targetCount := f.scannedCount+f.scannedCount/8, max(2*s.estimateMissingCount(), maxBatchLength)
+		if !s.top.isFull() {
+			roundEnd = math.MaxInt
+		}
 		for ; len(lists) > 0 && f.scannedCount <= roundEnd && s.proposed.count() < targetCount; lists = lists[1:] {
 			if len(lists) > 1 {
 				f.scans.objects[lists[1].cursorIndex].PrefetchList(int(lists[1].rank))
 			}
 			s.scanList(f.scans.objects[lists[0].cursorIndex], int(lists[0].rank))
 		}
-		if len(lists) > 0 && !s.top.isFull() && s.proposed.count() < targetCount {
-			continue
-		}
-		s.selectCandidates(s.top.threshold)
+		s.includeCandidates(s.proposed.take(s.top.threshold))
 		s.proposed.reset()
 		s.evaluateEligible()
-		if s.hasScannedEnough() {
-			break
-		}
 	}
 	s.approximation.readCount += f.scannedCount
-	s.approximation.isApplied = s.approximation.isApplied || (f.scans.usedCount > 0 && !math.IsInf(s.top.threshold, -1))
+	if f.scannedCount > 0 && !math.IsInf(s.top.threshold, -1) { // Without a threshold, no estimate has rejected an entry.
+		s.approximation.isApplied = true
+	}
 }
 
 // scanList proposes the entries of a list whose estimates reach the threshold, and that are in all clauses.
 func (s *searcher) scanList(scan *fileScan, list int) {
-	f, m, source := &s.files, &s.similarity, scan.cursor
+	f, m, target, length := &s.files, &s.similarity, scan.plan.segment, int(scan.Lists[list].Length)
 	f.matches = scan.AppendMatches(f.matches[:0], list, func(rank uint32) float64 {
-		return 1 + (s.top.threshold-source.segment.Bound(rank)-source.boost)/m.weight
+		return 1 + (s.top.threshold-target.Bound(rank)-f.boost)/m.weight
 	})
-	if firstRank := source.plan.firstRank; firstRank >= 64 { // The earlier words of a bitmap are undefined.
-		f.matches = slices.DeleteFunc(f.matches, func(match ivf.Match) bool { return match.Rank < firstRank })
-	}
-	for _, clause := range source.clauses {
-		bitmap := clause.getBitmap(source.segment.WordCount(), source.segment.WordCount())
-		f.matches = keepListedMatches(f.matches, bitmap)
-	}
-	for _, match := range f.matches {
-		s.proposed.add(candidate{m.lowerBound(source.segment.Bound(match.Rank)+source.boost, float64(match.Cosine)), match.Rank, source.index})
-	}
-	length := int(scan.Lists[list].Length)
 	f.scannedCount += length
 	s.timer.chargeTime(cursorNanoseconds + length*codeNanoseconds + len(f.matches)*columnNanoseconds)
+	if len(f.matches) > 0 && !scan.plan.isOpen {
+		s.openFileScan(scan)
+	}
+	if len(f.matches) == 0 || scan.cursor == nil {
+		return
+	}
+	if firstRank := scan.plan.firstRank; firstRank >= 64 { // The earlier words of a bitmap are undefined.
+		f.matches = slices.DeleteFunc(f.matches, func(match ivf.Match) bool { return match.Rank < firstRank })
+	}
+	for _, clause := range scan.plan.clauses {
+		f.matches = keepListedMatches(f.matches, clause.getBitmap(target.WordCount(), target.WordCount()))
+	}
+	for _, match := range f.matches {
+		s.proposed.add(candidate{m.lowerBound(target.Bound(match.Rank)+f.boost, float64(match.Cosine)), match.Rank, scan.cursor.index})
+	}
 }
 
 func keepListedMatches(matches []ivf.Match, bitmap []uint64) []ivf.Match {
@@ -193,9 +244,9 @@ func keepListedMatches(matches []ivf.Match, bitmap []uint64) []ivf.Match {
 }
 
 // hasScannedEnough reports whether the later lists have added almost none of the hits. The fewer hits there are, the less that shows.
-func (s *searcher) hasScannedEnough() bool {
+func (s *searcher) hasScannedEnough(minCount int) bool {
 	f := &s.files
-	if !s.top.isFull() || f.scannedCount < minScannedEntries {
+	if !s.top.isFull() || f.scannedCount < minCount {
 		return false
 	}
 	growth := 1 + 7/math.Sqrt(float64(min(s.top.limit, 50)))

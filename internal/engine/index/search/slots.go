@@ -64,8 +64,14 @@ func (s *searcher) searchAllSlots() {
 // searchMemtables runs after searchSegments, which relies on it for the entities whose entries
 // became outdated while it ran.
 func (s *searcher) searchMemtables() {
-	earlierCount, earlierTime, end := s.candidateCount, s.timer.total, s.view.EndSequence()
-	for sequence, entry := range s.view.FindEntries(s.memtableStart, end, &s.signature, &s.entryIndexes) {
+	earlierCount, earlierTime, start, end := s.candidateCount, s.timer.total, s.memtableStart, s.view.EndSequence()
+	if s.approximation.isApplied { // It may have ended in the head although entries below that can enter.
+		start = 0
+	}
+	for sequence, entry := range s.view.FindEntries(start, end, &s.signature, &s.entryIndexes) {
+		if isInHead := sequence < s.memtableStart && entry.Bound > s.head.ResumeBound; isInHead {
+			continue
+		}
 		if entry.Bound+s.sources.maxBoost < s.top.threshold || (s.words.isActive() && !s.mayMatchEntry(sequence, entry.Bound)) {
 			continue
 		}

@@ -302,6 +302,11 @@ func (s *searcher) selectCandidates(lowestBound float64) {
 		s.eligible = append(s.eligible, selected...)
 		return
 	}
+	s.includeCandidates(selected)
+}
+
+// includeCandidates adds those of selected that are not excluded to eligible.
+func (s *searcher) includeCandidates(selected []candidate) {
 	for batch := range slices.Chunk(selected, maxBatchLength) {
 		s.eligible = s.appendIncluded(s.eligible, batch)
 		s.timer.chargeTime(len(batch) * lookupNanoseconds)
