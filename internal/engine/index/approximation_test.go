@@ -164,9 +164,9 @@ func (f *recallFixture) prepareCase(c recallCase) {
 	for round := range 2 * len(f.targets) {
 		f.repeatSearch(f.newPlan(c, round%len(f.targets)), f.newScope(c.limit), 1)
 		profile := f.index.findProfile(f.collection.FindProfile(c.profile))
-		f.waitUntil("every segment has its inverted file", func() bool {
+		f.waitUntil("the full memtables are segments, and those have their inverted files", func() bool {
 			defer f.index.store.Epochs.Exit(f.index.store.Epochs.Enter())
-			return len(profile.ListRequestedFields()) == 0 || profile.HasInvertedFiles(f.findField("embedding"))
+			return len(profile.View().Memtables) == 1 && (len(profile.ListRequestedFields()) == 0 || profile.HasInvertedFiles(f.findField("embedding")))
 		})
 	}
 }
