@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/base/codec"
@@ -163,20 +162,13 @@ func (c *Coalescer) NextOp(op *operation.Op) (timestamp hlc.Timestamp, found boo
 }
 
 // findLowestEntity returns the index of the first source whose entity has the lowest key.
-// It has no branch on the order of two prefixes, which the processor cannot predict.
 func (c *Coalescer) findLowestEntity() (lowestIndex int) {
-	high, low := c.entities[0].high, c.entities[0].low
+	lowest := &c.entities[0]
 	for index := 1; index < len(c.entities); index++ {
 		other := &c.entities[index]
-		_, isLower := bits.Sub64(other.low, low, 0)
-		_, isLower = bits.Sub64(other.high, high, isLower)
-		mayTie := len(other.id) > maxPrefixedIDSize && other.high == high && other.low == low
-		if mayTie && bytes.Compare(other.id, c.entities[lowestIndex].id) < 0 {
-			isLower = 1
+		if other.high < lowest.high || other.high == lowest.high && other.winsTie(lowest) {
+			lowestIndex, lowest = index, other
 		}
-		mask := -isLower
-		high, low = high^(high^other.high)&mask, low^(low^other.low)&mask
-		lowestIndex ^= (lowestIndex ^ index) & int(mask)
 	}
 	return lowestIndex
 }
@@ -252,4 +244,12 @@ func tryAddIncrement(changes []operation.Change, field schema.FieldID, amount in
 		}
 	}
 	return false
+}
+
+// winsTie reports whether the key of e precedes that of other, which has the same high.
+func (e *entitySource) winsTie(other *entitySource) bool {
+	if e.low != other.low {
+		return e.low < other.low
+	}
+	return len(e.id) > maxPrefixedIDSize && bytes.Compare(e.id, other.id) < 0
 }
