@@ -243,7 +243,8 @@ func parseOperands(fieldName string, operands []string, getSchema schemaGetter) 
 	switch field.Type {
 	case "counter", "number", "boolean", "timestamp":
 		for index, operand := range operands {
-			if index > 0 && len(operand) > 2 && operand[0] == '0' && !strings.Contains(operand[:3], ".") && field.Type != "timestamp" {
+			hasLeadingZero := index > 0 && len(operand) > 2 && operand[0] == '0'
+			if hasLeadingZero && !strings.Contains(operand[:3], ".") && field.Type != "timestamp" {
 				return nil, fmt.Errorf("a comma separates values, but %q looks like part of a number; write it without a comma", operand)
 			}
 			values[index], err = (importer.Format{}).ParseValue(field, operand)

@@ -25,7 +25,9 @@ func checkStop(layout *shardmap.Map, stopping shardmap.Node, reports map[shardma
 	}
 	isOtherRouter := func(node shardmap.Node) bool {
 		received, isReachable := reports[node.ID]
-		return isReachable && !received.LacksReadyRouter && node.ID != stopping.ID && node.Region == stopping.Region && node.HasRole(shardmap.RoleRouter)
+		isOtherLocalNode := node.ID != stopping.ID && node.Region == stopping.Region
+		isReady := isReachable && !received.LacksReadyRouter
+		return isReady && isOtherLocalNode && node.HasRole(shardmap.RoleRouter)
 	}
 	if stopping.HasRole(shardmap.RoleRouter) && !slices.ContainsFunc(layout.Nodes, isOtherRouter) {
 		reasons = append(reasons, fmt.Sprintf("region %q has no other ready router", stopping.Region))

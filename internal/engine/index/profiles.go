@@ -250,7 +250,8 @@ func (x *Index) removeUnusedProfiles() {
 	x.removeProfiles(func(profile *indexedProfile) bool {
 		current := x.findProfile(findDefinition(x.collection, profile.Profile.Name))
 		profile.unusedTime += maintenanceInterval
-		if profile.wasUsed.Swap(false) || current == profile || (current != nil && !current.IsReady()) {
+		isStillNeeded := func() bool { return current == profile || (current != nil && !current.IsReady()) }
+		if profile.wasUsed.Swap(false) || isStillNeeded() {
 			profile.unusedTime = 0
 		}
 		return profile.unusedTime >= profileRetention

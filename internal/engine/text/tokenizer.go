@@ -62,7 +62,8 @@ func (t *tokenizer) appendTerms(secret shard.Secret, terms []uint64, text []byte
 		end := findSegmentEnd(text, start)
 		switch first := text[start]; {
 		case end == start:
-			if first == '#' || first == '@' || first == '$' || first == '.' {
+			isTagSign := first == '#' || first == '@'
+			if isTagSign || first == '$' || first == '.' {
 				t.addTag(start)
 			}
 			start++
@@ -147,8 +148,10 @@ func (t *tokenizer) addWord(start, end int) int {
 	if noun := trimArabicArticle(word); noun != nil && t.query == nil {
 		t.addTerm(noun)
 	}
-	switch kind := classifyJoiner(t.text, start, end); {
-	case kind == joinerNone || suffixLength > 0 || kind == joinerHyphen && t.query != nil:
+	kind := classifyJoiner(t.text, start, end)
+	isQueryHyphen := kind == joinerHyphen && t.query != nil
+	switch {
+	case kind == joinerNone || suffixLength > 0 || isQueryHyphen:
 		t.finishCompound()
 		c.reset()
 	case kind == joinerHyphen:
@@ -225,7 +228,8 @@ func classifyJoiner(text []byte, start, end int) joinerKind {
 	case joiner == '_', joiner == '@', joiner == '&' && (end-start == 1 || !isSegmentByte[text[end+2]]):
 		return joinerKept
 	case followsDigit && precedesDigit:
-		if joiner == '.' || joiner == ',' || joiner == ':' || joiner == '/' {
+		isDecimalSign := joiner == '.' || joiner == ','
+		if isDecimalSign || joiner == ':' || joiner == '/' {
 			return joinerKept
 		}
 	case joiner == '\'', joiner == '`', joiner == '.' && !followsDigit && !precedesDigit, joiner == '"' && unicode.Is(unicode.Hebrew, next):
@@ -240,8 +244,11 @@ func classifyJoiner(text []byte, start, end int) joinerKind {
 func (t *tokenizer) addTag(start int) {
 	text := t.text
 	sign, previous := text[start], text[start-1]
-	isEmailAddress := sign == '@' && (isLowerCase(previous) || isDigit(previous)) && start != t.mentionEnd
-	isPeriod := sign == '.' && (!isLowerCase(text[start+1]) || previous == '.' || t.query != nil && previous != separator)
+	followsWord := isLowerCase(previous) || isDigit(previous)
+	isEmailAddress := sign == '@' && followsWord && start != t.mentionEnd
+	isInsideQueryWord := t.query != nil && previous != separator
+	endsSentence := func() bool { return !isLowerCase(text[start+1]) || previous == '.' || isInsideQueryWord }
+	isPeriod := sign == '.' && endsSentence()
 	if isEmailAddress || isPeriod {
 		return
 	}
@@ -271,7 +278,8 @@ func continuesTag(sign byte, text []byte, offset int) bool {
 	case scriptBoundary:
 		return sign == '#'
 	case '.', '-':
-		return sign == '@' && isSegmentByte[text[offset+1]] || sign == '$' && character == '.' && isDigit(text[offset+1])
+		continuesPrice := func() bool { return sign == '$' && character == '.' && isDigit(text[offset+1]) }
+		return sign == '@' && isSegmentByte[text[offset+1]] || continuesPrice()
 	default:
 		return isSegmentByte[character]
 	}

@@ -189,13 +189,19 @@ func (h *History) passesFilters(query *workload.Query, hit *Hit, item workload.I
 		hashtags := h.workload.Hashtags(hit.Item)
 		return hashtags.Contains(query.Hashtag)
 	}
-	return item.Language == query.Language && passesCounterFilters(query, hit.Counters) &&
-		(query.CreatedBeforeMs == 0 || item.CreatedAtMs >= query.CreatedFromMs && item.CreatedAtMs < query.CreatedBeforeMs) &&
-		(!query.HasAudience || matchesAudience(h.workload.ItemAudience(hit.Item), query.Audience))
+	isInWindow := query.CreatedBeforeMs == 0 || item.CreatedAtMs >= query.CreatedFromMs && item.CreatedAtMs < query.CreatedBeforeMs
+	suitsAudience := func() bool {
+		return !query.HasAudience || matchesAudience(h.workload.ItemAudience(hit.Item), query.Audience)
+	}
+	passesFilters := item.Language == query.Language && passesCounterFilters(query, hit.Counters)
+	return passesFilters &&
+		isInWindow &&
+		suitsAudience()
 }
 
 func passesCounterFilters(query *workload.Query, counters workload.Counters) bool {
-	return counters[workload.OpView] >= query.MinViews && counters[workload.OpLike] >= query.MinLikes && (query.ViewLimit == 0 || counters[workload.OpView] < query.ViewLimit)
+	isBelowViewLimit := query.ViewLimit == 0 || counters[workload.OpView] < query.ViewLimit
+	return counters[workload.OpView] >= query.MinViews && counters[workload.OpLike] >= query.MinLikes && isBelowViewLimit
 }
 
 func matchesAudience(item, viewer workload.Audience) bool {

@@ -217,7 +217,8 @@ func (s *Sample) mayBeOnEarlierPage(state *itemState, candidate *Hit) bool {
 	if page == nil {
 		return false
 	}
-	isUnsettled := state.sent.getCounters() != candidate.Counters || state.settled.getCounters() != candidate.Counters ||
+	hasUnsettledCounters := state.sent.getCounters() != candidate.Counters || state.settled.getCounters() != candidate.Counters
+	isUnsettled := hasUnsettledCounters ||
 		state.sent.kinds.Load() != state.settled.kinds.Load() || slices.Contains(s.lists.pendingFollows, candidate.Creator)
 	return isUnsettled || isOnEarlierPage(page, candidate) || isNear(candidate.Score, page.LastScore)
 }

@@ -91,12 +91,13 @@ func (q *Query) findFieldPenalty(word string, field Field) int {
 // FindPenalty returns the penalty with which a word of the query matches another word in a fuzzy field, or Unmatched.
 func (q *Query) FindPenalty(word, other string) int {
 	letterCount := utf8.RuneCountInString(word)
+	isLastPrefix := q.Prefix && word == q.words[len(q.words)-1]
 	switch {
 	case word == other || (isUnspaced(word) && strings.Contains(other, word)):
 		return 0
 	case isUnspaced(word) || isUnspaced(other):
 		return Unmatched
-	case q.Prefix && word == q.words[len(q.words)-1] && letterCount >= 2 && strings.HasPrefix(other, word):
+	case isLastPrefix && letterCount >= 2 && strings.HasPrefix(other, word):
 		return 1
 	case !q.Typos || slices.Index(q.words, word) >= maxTypoWords || strings.ContainsFunc(word, unicode.IsDigit):
 		return Unmatched

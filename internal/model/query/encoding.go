@@ -131,7 +131,9 @@ func (p *Plan) readComposition(reader *codec.Reader) {
 	for range reader.Bounded(1 + api.MaxConditions) {
 		p.Caps.GroupHits = append(p.Caps.GroupHits, reader.Bounded(api.MaxLimit))
 	}
-	if (p.Caps.IsSet() && p.Caps.PageLimit() == 0) || (!p.Caps.IsSet() && p.Caps.ValueHits > 0) {
+	hasEmptyPage := p.Caps.IsSet() && p.Caps.PageLimit() == 0
+	hasStrayValueCap := !p.Caps.IsSet() && p.Caps.ValueHits > 0
+	if hasEmptyPage || hasStrayValueCap {
 		reader.Failf("a plan with caps has no positive page limit")
 	}
 	for index := range p.Sources {

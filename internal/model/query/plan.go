@@ -70,7 +70,8 @@ func ContainsCondition(filters []Condition, isMatch func(*Condition) bool) bool 
 
 // SharesViewerList reports whether both conditions apply one operator to one field and one list of the viewer.
 func (c *Condition) SharesViewerList(other *Condition) bool {
-	return c.FromViewer && other.FromViewer && c.ViewerList == other.ViewerList && c.Field == other.Field && c.Operator == other.Operator
+	isSameList := c.FromViewer && other.FromViewer && c.ViewerList == other.ViewerList
+	return isSameList && c.Field == other.Field && c.Operator == other.Operator
 }
 
 // Source admits candidates and boosts their scores.

@@ -95,7 +95,8 @@ func (c *Collection) applyDefinition(definition api.Schema) (*Collection, error)
 		return a.Name == b.Name && a.Version == b.Version
 	})
 	sameFields := len(next.Fields) == len(c.Fields) && slices.Equal(next.FuzzyFields, c.FuzzyFields)
-	if sameFields && sameProfiles && next.DefaultProfile == c.DefaultProfile && next.Retention == c.Retention {
+	sameSettings := next.DefaultProfile == c.DefaultProfile && next.Retention == c.Retention
+	if sameFields && sameProfiles && sameSettings {
 		return c, nil
 	}
 	return next, nil
@@ -221,8 +222,10 @@ func (c *Collection) setDefaultProfile(name string, current *Collection) error {
 
 // replaceProfile keeps existing, with its version, if replacement defines the same score.
 func replaceProfile(existing, replacement RankProfile) RankProfile {
-	if slices.Equal(existing.Weights, replacement.Weights) && existing.TimeField == replacement.TimeField && existing.HalfLife == replacement.HalfLife &&
-		slices.Equal(existing.DivisorWeights, replacement.DivisorWeights) && existing.Prior == replacement.Prior {
+	sameDecay := existing.TimeField == replacement.TimeField && existing.HalfLife == replacement.HalfLife
+	sameDivisor := slices.Equal(existing.DivisorWeights, replacement.DivisorWeights) && existing.Prior == replacement.Prior
+	if slices.Equal(existing.Weights, replacement.Weights) && sameDecay &&
+		sameDivisor {
 		return existing
 	}
 	existing.Previous = nil

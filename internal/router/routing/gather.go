@@ -188,7 +188,10 @@ func (g *Gather) Advance(now time.Time) (calls []Call, wakeAt time.Time, isDone 
 
 func (g *Gather) planCalls(now time.Time) (wakeAt time.Time, isDone bool) {
 	deadline := g.Deadline()
-	if g.result.IsTooLarge || !now.Before(deadline) || (!g.merged.IsEmpty() && !now.Before(g.getFinishTime()) && g.hasPendingAttempt(g.Shards)) {
+	mustFinishEarly := func() bool {
+		return !g.merged.IsEmpty() && !now.Before(g.getFinishTime()) && g.hasPendingAttempt(g.Shards)
+	}
+	if g.result.IsTooLarge || !now.Before(deadline) || mustFinishEarly() {
 		return now, true
 	}
 	wakeAt = deadline
@@ -290,7 +293,8 @@ func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.T
 	if !attempt.isPending && (!mayReplace || isSuperseded) {
 		return
 	}
-	if mayReplace && !g.merged.IsEmpty() && !now.Before(g.getLookupCutoff()) && !attempt.Peer.IsRelay {
+	isLateReplacement := mayReplace && !g.merged.IsEmpty() && !now.Before(g.getLookupCutoff())
+	if isLateReplacement && !attempt.Peer.IsRelay {
 		g.HandleFailure(index, ReasonTimeout, now)
 		return
 	}

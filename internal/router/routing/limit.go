@@ -53,11 +53,14 @@ func (s *scheduler) chooseFirstLimit() int {
 
 // shouldAvoidRefetch reports whether a refetch would be slow or likely.
 func (s *scheduler) shouldAvoidRefetch() bool {
-	return s.isViewerMissing || s.timeLeft < s.Timeout/2 || s.tracker.hedging.isDepleted() || s.now.Before(s.tracker.raisedLimitUntil)
+	isUnusual := s.isViewerMissing || s.timeLeft < s.Timeout/2
+	return isUnusual || s.tracker.hedging.isDepleted() || s.now.Before(s.tracker.raisedLimitUntil)
 }
 
 func (s *scheduler) selectGroupMinScores(call *Call) []float64 {
-	if len(s.groupMinScores) == 0 || !s.mayUseMinScore(call) || !call.Peer.region.isHome || s.tracker.policy.FullLimit || s.shouldAvoidRefetch() {
+	lacksMinScores := len(s.groupMinScores) == 0 || !s.mayUseMinScore(call)
+	needsFullLimit := func() bool { return !call.Peer.region.isHome || s.tracker.policy.FullLimit || s.shouldAvoidRefetch() }
+	if lacksMinScores || needsFullLimit() {
 		return nil
 	}
 	return s.groupMinScores

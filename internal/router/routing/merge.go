@@ -132,7 +132,8 @@ func (g *Gather) getLastHit() *query.Hit {
 
 // isCutBefore reports, after a merge, whether the hits ended at their limit before last.
 func (c *contribution) isCutBefore(last *query.Hit, limit int) bool {
-	return c.isExhausted && c.hits.Count >= limit && (last == nil || c.cursor.Precedes(last))
+	isCutOff := c.isExhausted && c.hits.Count >= limit
+	return isCutOff && (last == nil || c.cursor.Precedes(last))
 }
 
 // Finish ends the read. Shards that are still unproven become missing, so the hits are always exact.

@@ -307,7 +307,8 @@ func (s *scheduler) removeAsked(shards shard.Set, peer *Peer, mayRepeat bool) sh
 	}
 	for index := range s.attempts[:s.priorCount] {
 		attempt := &s.attempts[index]
-		if attempt.Peer != peer || (attempt.isPending && mayRepeat) || !s.isRelevant(attempt) {
+		isRepeatable := attempt.isPending && mayRepeat
+		if attempt.Peer != peer || isRepeatable || !s.isRelevant(attempt) {
 			continue
 		}
 		if attempt.retryAt.IsZero() || s.now.Before(attempt.retryAt) {

@@ -195,7 +195,8 @@ func (t *Tracker) Tick(now time.Time, policy Policy) (probes []Probe) {
 		}
 		peer.meanDelay -= peer.meanDelay / 4 // An avoided copy gets no calls that would lower it.
 		peer.evaluateHealth(now, t.random)
-		t.isRerouting = t.isRerouting || (peer.region.isHome && (peer.isUnreachable || !peer.isFullyCurrent))
+		isImpaired := peer.isUnreachable || !peer.isFullyCurrent
+		t.isRerouting = t.isRerouting || (peer.region.isHome && isImpaired)
 	}
 	t.mayLeaveRegion.Store(t.isRerouting || slices.ContainsFunc(t.peers, func(peer *Peer) bool { return peer.region.isHome && peer.mayBePassedOver(now) }))
 	if t.isRerouting {
@@ -212,7 +213,8 @@ func (t *Tracker) wasPaused(now time.Time) bool {
 func (t *Tracker) markMergingPeers(now time.Time) {
 	var current shard.Set
 	for _, peer := range t.peers {
-		if !peer.isUnreachable && (peer.region.isHome || peer.lag <= maxRemoteLag || !peer.isFullyCurrent) {
+		isAcceptable := peer.region.isHome || peer.lag <= maxRemoteLag || !peer.isFullyCurrent
+		if !peer.isUnreachable && isAcceptable {
 			current = current.Union(peer.current)
 		}
 	}
@@ -229,7 +231,8 @@ func (t *Tracker) updateSlowdown(now time.Time) {
 	hasWrites := t.WritePacer.admittedBytes > 0
 	t.WritePacer.mutex.Unlock()
 	hasFailure := slices.ContainsFunc(t.peers, func(peer *Peer) bool { return peer.breaker.getState(now) != BreakerClosed })
-	if hasWrites || hasFailure || t.Admission.reads.peak.Load() > 0 || t.activeAt.IsZero() {
+	hasTraffic := hasWrites || hasFailure || t.Admission.reads.peak.Load() > 0
+	if hasTraffic || t.activeAt.IsZero() {
 		t.activeAt = now
 	}
 	t.slowdown = 1

@@ -273,7 +273,8 @@ func (w *Write) failOver(parent int, reply *storageapi.WriteReply, now time.Time
 	age, isBounded := now.Sub(w.start), reply.Timestamp != 0
 	pinned := w.findPinnedEntities(opIndexes, outcomes, isBounded)
 	// After a silent origin the client must resend the ordered ops. A failover of the others would only delay that further.
-	isResendDue := !isBounded && len(pinned) > 0 && age > storageapi.MaxWriteDelay && failures[0].Unknown
+	hasPinnedOps := !isBounded && len(pinned) > 0
+	isResendDue := hasPinnedOps && age > storageapi.MaxWriteDelay && failures[0].Unknown
 	w.tracker.mutex.Lock()
 	defer w.tracker.mutex.Unlock()
 	for position, failure := range outcomes {
@@ -283,7 +284,8 @@ func (w *Write) failOver(parent int, reply *storageapi.WriteReply, now time.Time
 		index := opIndexes[position]
 		w.mayBeLogged[index] = w.mayBeLogged[index] || failure.Unknown
 		isSafe := w.ops[index].Commutes || !pinned[w.ops[index].Fingerprint]
-		mayResend := age < writeFailoverWindow && !isResendDue && isSafe && w.mayOtherOriginAccept(failure.Code)
+		isInTime := age < writeFailoverWindow && !isResendDue
+		mayResend := isInTime && isSafe && w.mayOtherOriginAccept(failure.Code)
 		mayBeHandover := failure.Code == api.CodeNotReady || failure.Unknown && isBounded
 		switch {
 		case mayResend && w.assignOp(index, parent, firstIndex, now):
@@ -362,7 +364,8 @@ func (w *Write) chooseOrigin(id shard.ID, parent int, now time.Time) (origin *Pe
 		if w.batch.IsEventual && peer.isSilent(now, minLongSilence) {
 			cost += time.Minute
 		}
-		if (origin == nil || cost < lowestCost) && !peer.isUnreachable && !w.wasSentTo(peer, parent) {
+		isCheaper := origin == nil || cost < lowestCost
+		if isCheaper && !peer.isUnreachable && !w.wasSentTo(peer, parent) {
 			origin, lowestCost = peer, cost
 		}
 	}

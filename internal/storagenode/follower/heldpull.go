@@ -108,7 +108,8 @@ func (o *Outbox) FinishPull(pull *HeldPull, source SourceState) ([]byte, error) 
 	if o.format == formatViewerCopy {
 		reply.heldTime = min(now.Sub(pull.receivedAt)*99/100, maxWaitTime) // The copy's clock may run slower.
 	}
-	if pull.request.waitTime == 0 || o.format == formatViewerCopy && !now.Before(pull.LatestAt) || o.hasDropped(startIndex) {
+	isCopyDue := o.format == formatViewerCopy && !now.Before(pull.LatestAt)
+	if pull.request.waitTime == 0 || isCopyDue || o.hasDropped(startIndex) {
 		reply.kind = replyProven
 		// Each vector is read last, so it covers the proof and the horizon.
 		for id, lag := range source.Lags() {

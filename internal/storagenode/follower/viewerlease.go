@@ -86,7 +86,9 @@ func (c *shardCopy) admitViewerProof(from *link, proof shardProof, provenAt, now
 	if isFromHome {
 		c.suspend(now)
 	}
-	if isLasting := now-gapSince >= gapTimeout; isLasting && (isFromHome || now > c.lease.expiry) || isFromHome && len(c.applied) == 0 {
+	isLasting := now-gapSince >= gapTimeout
+	isLastingGap := isLasting && (isFromHome || now > c.lease.expiry)
+	if isLastingGap || isFromHome && len(c.applied) == 0 {
 		c.requireSnapshot(from.node, now)
 	} else {
 		from.gapsSince[c.id] = gapSince

@@ -25,7 +25,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// maxDigestWorkers bounds the shards whose sets one call scans at once. Nothing throttles those scans.
+// maxDigestWorkers bounds the shards whose sets one call scans at once. Each pauses while other work needs its processor.
 const maxDigestWorkers = 2
 
 // maxInlineDelay is how far a connection's reader may fall behind before workers share its queries.

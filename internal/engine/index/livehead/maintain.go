@@ -144,8 +144,10 @@ func (s *Set) reviewHeadLocked(placed *placement) (length int) {
 		placed.idleCount = 0
 	}
 	overflowsOften := overflowCount >= minOverflows && overflowCount*overflowRatio > provenCount
-	switch hasGrown := sizeBytes > h.builtBytes; {
-	case placed.idleCount > maxIdleCount || h.isBroken || !s.budget.hasRoom(0) && !hasGrown:
+	hasGrown := sizeBytes > h.builtBytes
+	lacksRoom := func() bool { return !s.budget.hasRoom(0) && !hasGrown }
+	switch {
+	case placed.idleCount > maxIdleCount || h.isBroken || lacksRoom():
 		s.removePlacementLocked(placed)
 	case sizeBytes > 2*h.builtBytes || !s.budget.hasRoom(0):
 		return h.targetLength

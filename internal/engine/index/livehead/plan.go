@@ -41,7 +41,8 @@ func isPlainPage(plan *query.Plan, scope *query.Scope) bool {
 func (s *shape) readPlan(plan *query.Plan, scope *query.Scope, fields []entity.Field) bool {
 	s.definition = head.Definition{Filters: s.definition.Filters[:0], SourceFields: s.definition.SourceFields[:0], OutputFields: plan.Fields}
 	hasOutputFields := len(plan.Fields) == 0 || int(slices.Max(plan.Fields)) < len(fields)
-	return hasOutputFields && s.readFilters(plan, fields) && s.readSources(plan, scope, fields) && s.readExclusions(plan, scope)
+	isSupported := hasOutputFields && s.readFilters(plan, fields)
+	return isSupported && s.readSources(plan, scope, fields) && s.readExclusions(plan, scope)
 }
 
 func listsTerms(condition *query.Condition, fields []entity.Field) bool {

@@ -299,11 +299,12 @@ func (s *searcher) evaluateCandidates() bool {
 	for _, next := range s.candidates[s.evaluatedCount:] {
 		values := blocks.getBlock(next.block)
 		offered := hit{values.score() + s.merge.cursors[next.listIndex].boost, next.block}
+		losesTie := func() bool { return offered.score == after.Score && bytes.Compare(s.getID(offered), after.ID) > 0 }
 		switch {
 		case values[templateLengthWord] == 0:
 			return false
 		case len(s.rangeFilters) > 0 && !s.passesRanges(values.words(blocks.wordCount), s.layout.Fields):
-		case after == nil || offered.score < after.Score || (offered.score == after.Score && bytes.Compare(s.getID(offered), after.ID) > 0):
+		case after == nil || offered.score < after.Score || losesTie():
 			s.insertHit(offered)
 		}
 	}

@@ -57,7 +57,8 @@ func (s *searcher) planWords(plan *segmentPlan) bool {
 	if !s.areListsExact(words) {
 		plan.pending |= checkText
 	}
-	return spareCount >= 0 && !s.timer.hasExpired && s.planLengths(plan, minQuality) && s.addWordClauses(plan, len(words.words)-spareCount)
+	canPlan := spareCount >= 0 && !s.timer.hasExpired
+	return canPlan && s.planLengths(plan, minQuality) && s.addWordClauses(plan, len(words.words)-spareCount)
 }
 
 // areListsExact reports whether the clauses of a plan prove a match, so that the search need not read any text.

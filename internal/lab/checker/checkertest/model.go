@@ -115,7 +115,8 @@ func (m *Model) matchesQuery(query *workload.Query, index uint32, stored *item) 
 		audience := m.workload.ItemAudience(index)
 		matches = audience.Country == query.Audience.Country && audience.AgeRating <= query.Audience.AgeRating
 	}
-	if !matches || stored.deleted || query.HasViewer && m.excluded[[2]uint32{query.Viewer, index}] {
+	isExcluded := query.HasViewer && m.excluded[[2]uint32{query.Viewer, index}]
+	if !matches || stored.deleted || isExcluded {
 		return false
 	}
 	if query.Kind == workload.QuerySearch {

@@ -149,7 +149,8 @@ func (a *auditor) checkCoverageFormat(r *read, candidates []*entity) {
 	}
 	isUnneeded := func(shard int) bool {
 		holdsCandidate := slices.ContainsFunc(candidates, func(candidate *entity) bool { return candidate.shard == shard })
-		return shard < 0 || shard >= a.ShardCount || (r.request.IDs != nil && !holdsCandidate && shard != viewerShard)
+		isIrrelevant := r.request.IDs != nil && !holdsCandidate && shard != viewerShard
+		return shard < 0 || shard >= a.ShardCount || isIrrelevant
 	}
 	isUndocumented := func(reason string) bool { return !slices.Contains(documentedReasons, reason) }
 	require := func(holds bool, rule string) {
@@ -183,7 +184,8 @@ func (a *auditor) mustBeCurrent(r *read) bool {
 // mustBeComplete reports whether every shard has a replica that the read can use in time.
 func (a *auditor) mustBeComplete(r *read) bool {
 	isComplete := slices.Contains(a.getExpectation(r.Start-detectionTime, r.End).Complete, r.Exchange.Region)
-	return isComplete && r.getDeadline() >= crossRegionDeadline && (a.mustBeCurrent(r) || r.request.Stale != api.StaleExclude)
+	hasTime := isComplete && r.getDeadline() >= crossRegionDeadline
+	return hasTime && (a.mustBeCurrent(r) || r.request.Stale != api.StaleExclude)
 }
 
 func (a *auditor) checkHits(r *read, candidates []*entity) {

@@ -88,5 +88,6 @@ func (c *Clients) readEntity(ctx context.Context, target router, exchange histor
 	var response api.EntityResponse
 	exchange.Method, exchange.Path, exchange.Query = http.MethodGet, collectionsPath+collection+"/entities/"+id, history.FormatDeadline(deadlineMS)
 	err := c.call(ctx, target, exchange, nil, &response)
-	return (err == nil || response.Error != nil && response.Error.Code == api.CodeEntityNotFound) && !response.Degraded
+	isNotFound := response.Error != nil && response.Error.Code == api.CodeEntityNotFound
+	return (err == nil || isNotFound) && !response.Degraded
 }
