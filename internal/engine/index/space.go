@@ -16,7 +16,7 @@ const (
 	indexBytesPerTerm = 20
 	buildBytesPerTerm = 64
 	// A word of a fuzzy field takes up to vocabularyBytesPerTerm more, and as much again during a build.
-	vocabularyBytesPerTerm = 160
+	vocabularyBytesPerTerm = 100
 	// emptyRankingBytes is the size of a memtable, and emptyStoreBytes that of the tables of a collection.
 	emptyRankingBytes = 512 << 10
 	emptyStoreBytes   = 1 << 20

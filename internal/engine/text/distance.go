@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"math/bits"
+	"slices"
 	"unicode/utf8"
 )
 
@@ -53,14 +54,16 @@ const SketchCharacters = 7
 // NewSketch returns the sketch of a spelling.
 func NewSketch(spelling []byte) (sketch Sketch) {
 	count := 0
-	for _, character := range string(spelling) {
+	for offset := 0; offset < len(spelling); count++ {
+		character, size := rune(spelling[offset]), 1
 		if character >= utf8.RuneSelf {
+			character, size = utf8.DecodeRune(spelling[offset:])
 			character = (character + character>>7) | utf8.RuneSelf
 		}
 		if count < SketchCharacters {
 			sketch |= Sketch(byte(character)) << (8 * count)
 		}
-		count++
+		offset += size
 	}
 	return sketch | Sketch(min(count, math.MaxUint8))<<(8*SketchCharacters)
 }
@@ -74,15 +77,11 @@ func (s Sketch) FirstCharacters(count int) uint64 {
 }
 
 // MayMatchAny reports false only if the word matches the spelling of none of forms as a prefix or with typos.
-func (w *Word) MayMatchAny(forms []Sketch) bool {
-	length := w.Sketch.Len()
-	for _, form := range forms {
-		isCompletion := w.IsPrefix && form.FirstCharacters(length) == w.Sketch.FirstCharacters(length)
-		if isCompletion || (w.MaxEdits > 0 && w.MayMatchWithTypos(form)) {
-			return true
-		}
-	}
-	return false
+func (w *Word) MayMatchAny(forms []Sketch) bool { return slices.ContainsFunc(forms, w.mayMatch) }
+
+func (w *Word) mayMatch(form Sketch) bool {
+	isCompletion := w.IsPrefix && (form^w.Sketch).FirstCharacters(w.Sketch.Len()) == 0
+	return isCompletion || (w.MaxEdits > 0 && w.MayMatchWithTypos(form))
 }
 
 // MayMatchWithTypos relies on each edit removing at most one character of the word, and moving the others by at most one position.

@@ -14,9 +14,12 @@ type Forms struct {
 	spellings []byte
 	ends      []int // In spellings.
 	terms     []uint64
+	sketches  []Sketch // Empty until ListSketches.
 }
 
-func (f *Forms) reset() { f.spellings, f.ends, f.terms = f.spellings[:0], f.ends[:0], f.terms[:0] }
+func (f *Forms) reset() {
+	*f = Forms{spellings: f.spellings[:0], ends: f.ends[:0], terms: f.terms[:0], sketches: f.sketches[:0]}
+}
 
 func (f *Forms) add(spelling []byte, term uint64) {
 	if classifySegment(spelling) == classWord {
@@ -28,14 +31,27 @@ func (f *Forms) add(spelling []byte, term uint64) {
 // All iterates over the terms and their spellings, with repeats.
 func (f *Forms) All() iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
-		start := 0
-		for index, end := range f.ends {
-			if !yield(f.terms[index], f.spellings[start:end]) {
+		for index, term := range f.terms {
+			if !yield(term, f.getSpelling(index)) {
 				return
 			}
-			start = end
 		}
 	}
+}
+
+func (f *Forms) getSpelling(index int) []byte {
+	if index == 0 {
+		return f.spellings[:f.ends[0]]
+	}
+	return f.spellings[f.ends[index-1]:f.ends[index]]
+}
+
+// ListSketches returns the sketches of the spellings, in their order.
+func (f *Forms) ListSketches() []Sketch {
+	for index := len(f.sketches); index < len(f.ends); index++ {
+		f.sketches = append(f.sketches, NewSketch(f.getSpelling(index)))
+	}
+	return f.sketches
 }
 
 // ListForms returns the forms of text. The result is valid until the next call of any method.

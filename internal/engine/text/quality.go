@@ -67,7 +67,11 @@ func (a *Analyzer) MatchField(query *WordQuery, match *Match, text []byte, isFuz
 
 func (w *Word) findLowestPenalty(forms *Forms) Penalty {
 	lowest := Unmatched
-	for _, spelling := range forms.All() {
+	for index, sketch := range forms.ListSketches() {
+		if !w.mayMatch(sketch) {
+			continue
+		}
+		spelling := forms.getSpelling(index)
 		if w.IsPrefix && bytes.HasPrefix(spelling, w.Spelling) {
 			return PenaltyPrefix
 		}

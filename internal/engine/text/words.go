@@ -121,14 +121,15 @@ func (a *Analyzer) ParseWords(secret shard.Secret, query *WordQuery, text []byte
 type wordSplitter struct {
 	query       *WordQuery
 	allowsTypos bool
-	pending     Word // Receives the phrases of the current word.
-	wordStart   int  // The offset of the current word in the normalized text.
-	wordCount   int  // With repeats.
-	lastIndex   int  // In query.Words, of the last word so far.
+	pending     Word     // Receives the phrases of the current word.
+	wordStart   int      // The offset of the current word in the normalized text.
+	wordCount   int      // With repeats.
+	lastIndex   int      // In query.Words, of the last word so far.
+	firstTerms  []uint64 // Of query.Words, to find repeats quickly among a thousand.
 }
 
 func (s *wordSplitter) reset(query *WordQuery, allowsTypos bool) {
-	s.query, s.allowsTypos, s.wordStart, s.wordCount = query, allowsTypos, 0, 0
+	s.query, s.allowsTypos, s.wordStart, s.wordCount, s.firstTerms = query, allowsTypos, 0, 0, s.firstTerms[:0]
 	s.resetPending()
 }
 
@@ -172,12 +173,14 @@ func (s *wordSplitter) finishWord(t *tokenizer, end int) {
 // keepPending adds the pending word to the query, unless that has it.
 func (s *wordSplitter) keepPending() {
 	words := s.query.Words
-	s.wordCount, s.lastIndex = s.wordCount+1, 0
-	for s.lastIndex < len(words) && !s.pending.isRepeatOf(&words[s.lastIndex]) {
-		s.lastIndex++
+	s.wordCount, s.lastIndex = s.wordCount+1, len(words)
+	for index, term := range s.firstTerms {
+		if term == s.pending.Terms[0] && s.pending.isRepeatOf(&words[index]) {
+			s.lastIndex = index
+		}
 	}
 	if s.lastIndex == len(words) {
-		words = slices.Grow(words, 1)[:len(words)+1]
+		words, s.firstTerms = slices.Grow(words, 1)[:len(words)+1], append(s.firstTerms, s.pending.Terms[0])
 		words[s.lastIndex], s.pending = s.pending, words[s.lastIndex] // An exchange keeps the memory of both.
 		s.query.Words, s.query.termCount = words, s.query.termCount+len(words[s.lastIndex].Terms)
 	}

@@ -18,6 +18,11 @@ const (
 // starts too many words to unite their lists.
 const MaxIndexedPrefix = 3
 
+// WordKey returns the dictionary key of the entities that have a word in any text field.
+func WordKey(secret shard.Secret, spelling []byte) uint64 {
+	return TermKey(TextField, text.HashSpelling(secret, spelling))
+}
+
 // PrefixKey returns the dictionary key of the entities that have a word with prefix in a fuzzy field.
 func PrefixKey(secret shard.Secret, prefix []byte) uint64 {
 	return TermKey(prefixField, text.HashSpelling(secret, prefix))
@@ -43,9 +48,7 @@ func (l *Layout) ListTextFields(record Record) iter.Seq2[schema.FieldID, []byte]
 // AppendSketches appends the sketches of the words in all text fields of record. It overwrites the buffers of scratch, but not its keys.
 func (l *Layout) AppendSketches(sketches []text.Sketch, record Record, scratch *Terms) []text.Sketch {
 	for body := range l.ListTexts(record) {
-		for _, spelling := range scratch.analyzer.ListForms(l.Secret(), body).All() {
-			sketches = append(sketches, text.NewSketch(spelling))
-		}
+		sketches = append(sketches, scratch.analyzer.ListForms(l.Secret(), body).ListSketches()...)
 	}
 	return sketches
 }

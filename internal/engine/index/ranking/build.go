@@ -123,7 +123,7 @@ type buildPart struct {
 	entries    []buildEntry
 	output     *Segment
 	sumLimits  offheap.Buffer[sumLimit] // By rank.
-	words      []vocabulary.Entry       // Of the output's fuzzy fields.
+	words      [][]byte                 // Of the output's fuzzy fields.
 	needsFlush bool
 	isTooLarge bool // The entries have more postings than a segment holds, so output is incomplete.
 }

@@ -55,11 +55,11 @@ func (b *build) extendVocabulary(parts []*buildPart) vocabulary.Vocabulary {
 	if !slices.ContainsFunc(next.Segments, func(segment *Segment) bool { return len(segment.FuzzyFields) > 0 }) {
 		return vocabulary.Vocabulary{}
 	}
-	var words []vocabulary.Entry
+	var words [][]byte
 	for _, part := range parts {
 		words, part.words = append(words, part.words...), nil
 	}
-	return b.View().Vocabulary.Extend(words, next.hasTerm)
+	return b.View().Vocabulary.Extend(words, func(spelling []byte) bool { return next.hasTerm(entity.WordKey(b.store.Secret, spelling)) })
 }
 
 // prefixKeys holds the keys of a word's indexed prefixes, or 0 for one that is longer than the word.
@@ -69,7 +69,7 @@ type prefixKeys [entity.MaxIndexedPrefix - text.MinPrefixLetters + 1]uint64
 type fuzzyCollector struct {
 	fields   schema.FieldList
 	analyzer text.Analyzer
-	words    []vocabulary.Entry
+	words    [][]byte
 	prefixes map[uint64]prefixKeys // By the terms of words.
 	allKeys  map[uint64]struct{}   // Of all prefixes and lengths.
 	keys     []uint64
@@ -133,7 +133,7 @@ func (c *fuzzyCollector) addWord(layout *entity.Layout, term uint64, spelling []
 		}
 	}
 	c.prefixes[term] = prefixes
-	c.words = append(c.words, vocabulary.Entry{Spelling: bytes.Clone(spelling), Key: entity.TermKey(entity.TextField, term)})
+	c.words = append(c.words, bytes.Clone(spelling))
 	return prefixes
 }
 

@@ -107,7 +107,7 @@ func (c *Claim) releaseSegments(count int) {
 // Save writes and releases the segments. The best go first, because searches gain most from their compactions.
 func (c *Claim) Save(writer *blockfile.Writer) (saved []SavedSegment) {
 	slices.SortStableFunc(c.segments, func(a, b *Segment) int { return int(a.RankOffset) - int(b.RankOffset) })
-	words := newWordSaver(c.ranking.View().Vocabulary)
+	words := c.ranking.newWordSaver()
 	for len(c.segments) > 0 && writer.Pace() {
 		saved = append(saved, c.ranking.saveSegment(writer, c.segments[0], words))
 		c.releaseSegments(1)

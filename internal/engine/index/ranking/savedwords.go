@@ -6,7 +6,7 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/segment"
 	"github.com/feeddb/feeddb/internal/engine/index/vocabulary"
-	"github.com/feeddb/feeddb/internal/engine/text"
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 // savedWordsStep is the number of words that a save tests between two writes, which pace it.
@@ -16,20 +16,22 @@ const savedWordsStep = 4096
 // So a saved index has no word that only a purged entity had.
 type wordSaver struct {
 	words     vocabulary.Vocabulary // Covers all segments that are saved.
-	isWritten []bool                // In the order of words.All.
+	secret    shard.Secret
+	isWritten []bool // In the order of words.All.
 }
 
-func newWordSaver(words vocabulary.Vocabulary) *wordSaver {
-	return &wordSaver{words, make([]bool, words.Len())}
+func (r *Ranking) newWordSaver() *wordSaver {
+	words := r.View().Vocabulary
+	return &wordSaver{words, r.store.Secret, make([]bool, words.Len())}
 }
 
 // saveWords returns a block of length-prefixed spellings.
 func (w *wordSaver) saveWords(writer *blockfile.Writer, source *Segment, current segment.RankSet) blockfile.Block {
 	var buffer []byte
 	index := 0
-	for word := range w.words.All() {
-		if !w.isWritten[index] && source.HasKeptPosting(word.Key, current) {
-			buffer, w.isWritten[index] = codec.AppendBytes(buffer, word.Spelling), true
+	for spelling := range w.words.All() {
+		if !w.isWritten[index] && source.HasKeptPosting(entity.WordKey(w.secret, spelling), current) {
+			buffer, w.isWritten[index] = codec.AppendBytes(buffer, spelling), true
 		}
 		if index++; index%savedWordsStep == 0 {
 			writer.Append(buffer)
@@ -41,7 +43,7 @@ func (w *wordSaver) saveWords(writer *blockfile.Writer, source *Segment, current
 
 // loadVocabulary returns the vocabulary of the words that were saved with segments.
 func (r *Ranking) loadVocabulary(reader *blockfile.Reader, segments []SavedSegment) (loaded vocabulary.Vocabulary, _ error) {
-	var words []vocabulary.Entry
+	var words [][]byte
 	for index := range segments {
 		if len(segments[index].FuzzyFields) == 0 {
 			continue
@@ -56,7 +58,7 @@ func (r *Ranking) loadVocabulary(reader *blockfile.Reader, segments []SavedSegme
 			if len(spelling) == 0 {
 				return loaded, blockfile.NewMalformedError("a segment has an empty or truncated word")
 			}
-			words = append(words, vocabulary.Entry{Spelling: spelling, Key: entity.TermKey(entity.TextField, text.HashSpelling(r.store.Secret, spelling))})
+			words = append(words, spelling)
 		}
 	}
 	return loaded.Extend(words, nil), nil

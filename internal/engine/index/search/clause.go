@@ -28,8 +28,7 @@ type clause struct {
 }
 
 func (c *clause) reset(isNegated bool, timer *timer) {
-	emptyQuorum := quorum{members: c.members[:0], counts: c.counts}
-	*c = clause{quorum: emptyQuorum, timer: timer, lists: c.lists[:0], isNegated: isNegated, storage: c.storage[:0], union: c.union[:0], scratch: c.scratch}
+	*c = clause{quorum: quorum{members: c.members[:0]}, timer: timer, lists: c.lists[:0], isNegated: isNegated, storage: c.storage[:0], union: c.union[:0], scratch: c.scratch}
 	if c.lists == nil {
 		c.lists = c.listMemory[:0]
 	}

@@ -11,7 +11,7 @@ import (
 type quorum struct {
 	members    []*clause // Finished.
 	minMembers int
-	counts     []uint64 // Scratch space of fillQuorum.
+	counts     *[]uint64 // Scratch space of fillQuorum, which all clauses of a search share.
 }
 
 // finishQuorum is clause.finish. A rank of the set is in one of any len(members)-minMembers+1 members.
@@ -30,15 +30,15 @@ func (c *clause) finishQuorum(rankCount int) (head uint32) {
 // fillQuorum is fillWords. It keeps one bitmap for each number of members up to minMembers: the ranks in at least that many so far.
 func (c *clause) fillQuorum(words []uint64, start int) (nanoseconds int) {
 	length := len(words)
-	c.counts = slices.Grow(c.counts[:0], (c.minMembers+1)*length)[:(c.minMembers+1)*length]
-	clear(c.counts)
+	counts := append((*c.counts)[:0], make([]uint64, (c.minMembers+1)*length)...)
+	*c.counts = counts
 	clear(words)
-	carried, listed := c.counts[:length], c.counts[c.minMembers*length:]
+	carried, listed := counts[:length], counts[c.minMembers*length:]
 	getAtLeast := func(count int) []uint64 {
 		if count == c.minMembers {
 			return words
 		}
-		return c.counts[count*length:][:length]
+		return counts[count*length:][:length]
 	}
 	for index, member := range c.members {
 		bitmap := listed

@@ -191,6 +191,6 @@ func (s *searcher) addWordClauses(plan *segmentPlan, minCount int) bool {
 	for _, lists := range words {
 		quorum.members = append(quorum.members, lists.all)
 	}
-	quorum.minMembers = minCount
+	quorum.minMembers, quorum.counts = minCount, &s.words.quorumScratch
 	return plan.addClause(quorum)
 }

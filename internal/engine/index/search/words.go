@@ -33,6 +33,7 @@ type wordMatcher struct {
 	quality            float64 // Of the last record that matchesWords has accepted.
 	replanTrigger      geometricTrigger
 	plans              pool[wordPlan]
+	quorumScratch      []uint64
 }
 
 // expansion holds the dictionary keys of the other spellings that a word matches in the view of the search.
@@ -130,8 +131,11 @@ func (s *searcher) expandPrefix(index int) *expansion {
 		expanded.prefixKeys, expanded.prefixKind = append(expanded.prefixKeys, entity.PrefixKey(s.store.Secret, word.Spelling)), prefixIndexed
 		return expanded
 	}
-	var isComplete bool
-	if expanded.prefixKeys, isComplete = s.view.Vocabulary.AppendCompletions(expanded.prefixKeys, word.Spelling, maxCompletions); !isComplete {
+	isComplete := s.view.Vocabulary.VisitCompletions(word.Spelling, maxCompletions, func(spelling []byte) {
+		expanded.prefixKeys = append(expanded.prefixKeys, entity.WordKey(s.store.Secret, spelling))
+	})
+	s.timer.chargeTime(len(expanded.prefixKeys) * lookupNanoseconds)
+	if !isComplete {
 		key := entity.PrefixKey(s.store.Secret, text.CutPrefix(word.Spelling, entity.MaxIndexedPrefix))
 		expanded.prefixKeys, expanded.prefixKind = append(expanded.prefixKeys, key), prefixCut
 	}
@@ -142,7 +146,9 @@ func (s *searcher) expandPrefix(index int) *expansion {
 func (s *searcher) expandTypos(index int) []uint64 {
 	expanded := &s.words.expansions[index]
 	if !expanded.hasTypos {
-		expanded.typoKeys = s.words.typoFinder.AppendTypos(expanded.typoKeys, s.view.Vocabulary, &s.words.Words[index], s.timer.chargeTime)
+		s.words.typoFinder.VisitTypos(s.view.Vocabulary, &s.words.Words[index], s.timer.chargeTime, func(spelling []byte) {
+			expanded.typoKeys = append(expanded.typoKeys, entity.WordKey(s.store.Secret, spelling))
+		})
 		expanded.hasTypos = true
 	}
 	return expanded.typoKeys

@@ -15,7 +15,9 @@ const (
 	// variantLength is the number of characters that are left of a sketch after two edits.
 	variantLength = text.SketchCharacters - 2
 	// variantsPerBucket trades the memory of bucketEnds against the unrelated sketches that a lookup reads.
-	variantsPerBucket = 4
+	variantsPerBucket = 8
+	// The limits of packedIndex and of level.starts, which leaves room for one more word.
+	maxLevelWords, maxLevelBytes = 1 << 24, 1 << 30
 )
 
 // level is a sorted list of words, with a hash table from their variants to their indexes.
@@ -25,28 +27,33 @@ const (
 // Shortening all variants to variantLength keeps that true, and limits a word to 21.
 type level struct {
 	spellings []byte
-	ends      []int // By index, in spellings.
-	keys      []uint64
+	starts    []uint32 // By index, in spellings. One more element ends the last word.
 	sketches  []text.Sketch
 
-	multiplier uint64 // Random, so that chosen words do not share buckets.
-	bucketEnds []int  // In indexes. The first element is 0, and belongs to no bucket.
-	indexes    []uint32
+	multiplier uint64   // Random, so that chosen words do not share buckets.
+	bucketEnds []uint32 // In indexes. The first element is 0, and belongs to no bucket.
+	indexes    []packedIndex
 }
 
-// newLevel requires distinct entries in ascending order.
-func newLevel(entries []Entry, yielder *concurrency.Yielder) *level {
-	spellingBytes := 0
-	for _, entry := range entries {
-		spellingBytes += len(entry.Spelling)
+// packedIndex is the index of a word. Those are two thirds of a level's memory.
+type packedIndex [3]byte
+
+func packIndex(index int) packedIndex {
+	return packedIndex{byte(index), byte(index >> 8), byte(index >> 16)}
+}
+
+func (p packedIndex) unpack() uint32 { return uint32(p[0]) | uint32(p[1])<<8 | uint32(p[2])<<16 }
+
+// newLevel returns a level with as many of the first spellings as fit. They are distinct and ascending.
+func newLevel(spellings [][]byte, yielder *concurrency.Yielder) *level {
+	wordCount, spellingBytes := 0, 0
+	for ; wordCount < min(len(spellings), maxLevelWords) && spellingBytes < maxLevelBytes; wordCount++ {
+		spellingBytes += len(spellings[wordCount])
 	}
-	l := &level{
-		spellings: make([]byte, 0, spellingBytes), ends: make([]int, len(entries)), keys: make([]uint64, len(entries)),
-		sketches: make([]text.Sketch, len(entries)), multiplier: rand.Uint64() | 1,
-	}
-	for index, entry := range entries {
-		l.spellings = append(l.spellings, entry.Spelling...)
-		l.ends[index], l.keys[index], l.sketches[index] = len(l.spellings), entry.Key, text.NewSketch(entry.Spelling)
+	l := &level{spellings: make([]byte, 0, spellingBytes), starts: make([]uint32, wordCount+1), sketches: make([]text.Sketch, wordCount), multiplier: rand.Uint64() | 1}
+	for index, spelling := range spellings[:wordCount] {
+		l.spellings = append(l.spellings, spelling...)
+		l.starts[index+1], l.sketches[index] = uint32(len(l.spellings)), text.NewSketch(spelling)
 		yielder.Advance(4)
 	}
 	l.fillBuckets(yielder)
@@ -67,20 +74,20 @@ func (l *level) fillBuckets(yielder *concurrency.Yielder) {
 	}
 	variantCount := 0
 	forEachWord(func(int) { variantCount += len(variants) })
-	l.bucketEnds, l.indexes = make([]int, 2+variantCount/variantsPerBucket), make([]uint32, variantCount)
+	l.bucketEnds, l.indexes = make([]uint32, 2+variantCount/variantsPerBucket), make([]packedIndex, variantCount)
 	forEachWord(func(int) {
 		for _, variant := range variants {
 			l.bucketEnds[l.findBucketNumber(variant)]++
 		}
 	})
-	start := 0
+	start := uint32(0)
 	for number, count := range l.bucketEnds {
 		l.bucketEnds[number], start = start, start+count
 	}
 	forEachWord(func(index int) {
 		for _, variant := range variants {
 			end := &l.bucketEnds[l.findBucketNumber(variant)]
-			l.indexes[*end] = uint32(index)
+			l.indexes[*end] = packIndex(index)
 			*end++
 		}
 	})
@@ -108,20 +115,22 @@ func appendDeletions(variants []uint64, characters uint64, length, deletedCount 
 	return variants
 }
 
-func (l *level) len() int { return len(l.keys) }
+func (l *level) len() int { return len(l.sketches) }
 
 func (l *level) measureSize() int {
-	return len(l.spellings) + 24*l.len() + 8*len(l.bucketEnds) + 4*len(l.indexes)
+	return len(l.spellings) + 12*l.len() + 4*len(l.bucketEnds) + len(packedIndex{})*len(l.indexes)
 }
 
-func (l *level) getSpelling(index int) []byte {
-	if index == 0 {
-		return l.spellings[:l.ends[0]]
+func (l *level) getSpelling(index int) []byte { return l.spellings[l.starts[index]:l.starts[index+1]] }
+
+func (l *level) prefetchSpellings(indexes []uint32) {
+	for _, index := range indexes {
+		prefetch.Line(&l.starts[index])
 	}
-	return l.spellings[l.ends[index-1]:l.ends[index]]
+	for _, index := range indexes {
+		prefetch.Line(&l.spellings[l.starts[index]])
+	}
 }
-
-func (l *level) getEntry(index int) Entry { return Entry{l.getSpelling(index), l.keys[index]} }
 
 // findFirst returns the index of the first word that is not less than spelling.
 func (l *level) findFirst(spelling []byte) int {
@@ -133,9 +142,9 @@ func (l *level) contains(spelling []byte) bool {
 	return index < l.len() && bytes.Equal(l.getSpelling(index), spelling)
 }
 
-func (l *level) findCompletions(prefix []byte) (keys []uint64) {
-	first := l.findFirst(prefix)
-	return l.keys[first:][:sort.Search(l.len()-first, func(offset int) bool { return !bytes.HasPrefix(l.getSpelling(first+offset), prefix) })]
+func (l *level) findCompletions(prefix []byte) (first, end int) {
+	first = l.findFirst(prefix)
+	return first, first + sort.Search(l.len()-first, func(offset int) bool { return !bytes.HasPrefix(l.getSpelling(first+offset), prefix) })
 }
 
 // findBucketNumber returns an index in bucketEnds that is not 0.
@@ -146,7 +155,7 @@ func (l *level) findBucketNumber(variant uint64) uint64 {
 }
 
 // findBucket returns the indexes of the words with variant, and of some others.
-func (l *level) findBucket(variant uint64) []uint32 {
+func (l *level) findBucket(variant uint64) []packedIndex {
 	number := l.findBucketNumber(variant)
 	return l.indexes[l.bucketEnds[number-1]:l.bucketEnds[number]]
 }
@@ -163,13 +172,13 @@ func (l *level) prefetchBuckets(variants []uint64) {
 }
 
 // appendCandidates appends those of indexes whose sketches word may match.
-func (l *level) appendCandidates(candidates, indexes []uint32, word *text.Word) []uint32 {
+func (l *level) appendCandidates(candidates []uint32, indexes []packedIndex, word *text.Word) []uint32 {
 	for _, index := range indexes {
-		prefetch.Line(&l.sketches[index])
+		prefetch.Line(&l.sketches[index.unpack()])
 	}
 	for _, index := range indexes {
-		if word.MayMatchWithTypos(l.sketches[index]) {
-			candidates = append(candidates, index)
+		if word.MayMatchWithTypos(l.sketches[index.unpack()]) {
+			candidates = append(candidates, index.unpack())
 		}
 	}
 	return candidates

@@ -1,7 +1,7 @@
 // Package vocabulary finds the indexed words that a word of a query matches as a prefix or with typos.
 //
 // Segments hold only hashes of words, so the spellings are kept here, once for all segments of a ranking.
-// A query expands each word once, and then looks up the resulting keys in each segment.
+// A query expands each word once, and then looks up the hashes of the results in each segment.
 package vocabulary
 
 import (
@@ -13,17 +13,11 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/text"
 )
 
-// Each level has at least levelRatio times the words of the next, and all but the last at least minLevelWords.
+// New words are merged with the last level while that has fewer than levelRatio times as many, or fewer than minLevelWords.
 const (
 	levelRatio    = 8
 	minLevelWords = 512
 )
-
-// Entry is a word with the key of its posting lists.
-type Entry struct {
-	Spelling []byte
-	Key      uint64
-}
 
 // Vocabulary is an immutable set of words. The zero value is empty.
 //
@@ -50,11 +44,11 @@ func (v Vocabulary) SizeBytes() (sizeBytes int) {
 }
 
 // All iterates over the words.
-func (v Vocabulary) All() iter.Seq[Entry] {
-	return func(yield func(Entry) bool) {
+func (v Vocabulary) All() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
 		for _, level := range v.levels {
 			for index := range level.len() {
-				if !yield(level.getEntry(index)) {
+				if !yield(level.getSpelling(index)) {
 					return
 				}
 			}
@@ -63,58 +57,66 @@ func (v Vocabulary) All() iter.Seq[Entry] {
 }
 
 // Extend returns a vocabulary with added, which may have repeats and which it overwrites, and with
-// at least those of v's words for whose keys isIndexed holds.
-func (v Vocabulary) Extend(added []Entry, isIndexed func(key uint64) bool) Vocabulary {
+// at least those of v's words for which isIndexed holds.
+func (v Vocabulary) Extend(added [][]byte, isIndexed func(spelling []byte) bool) Vocabulary {
 	var yielder concurrency.Yielder
-	added = slices.DeleteFunc(added, func(entry Entry) bool {
+	added = slices.DeleteFunc(added, func(spelling []byte) bool {
 		yielder.Advance(16)
-		return slices.ContainsFunc(v.levels, func(known *level) bool { return known.contains(entry.Spelling) })
+		return slices.ContainsFunc(v.levels, func(known *level) bool { return known.contains(spelling) })
 	})
 	if len(added) == 0 {
 		return v
 	}
-	kept := v.levels
-	for len(kept) > 0 && kept[len(kept)-1].len() < max(levelRatio*len(added), minLevelWords) {
-		merged := kept[len(kept)-1]
+	levels := slices.Clone(v.levels)
+	for len(levels) > 0 && levels[len(levels)-1].len() < max(levelRatio*len(added), minLevelWords) {
+		merged := levels[len(levels)-1]
 		for index := range merged.len() {
-			if entry := merged.getEntry(index); isIndexed(entry.Key) {
-				added = append(added, entry)
+			if spelling := merged.getSpelling(index); isIndexed(spelling) {
+				added = append(added, spelling)
 			}
 			yielder.Advance(16)
 		}
-		kept = kept[:len(kept)-1]
+		levels = slices.Delete(levels, len(levels)-1, len(levels))
 	}
-	slices.SortFunc(added, func(a, b Entry) int {
+	slices.SortFunc(added, func(a, b []byte) int {
 		yielder.Advance(1)
-		return bytes.Compare(a.Spelling, b.Spelling)
+		return bytes.Compare(a, b)
 	})
-	added = slices.CompactFunc(added, func(a, b Entry) bool { return bytes.Equal(a.Spelling, b.Spelling) })
-	return Vocabulary{append(slices.Clone(kept), newLevel(added, &yielder))}
-}
-
-// AppendCompletions appends the keys of the words that start with prefix. If there are more than maxCount, it returns keys and false.
-func (v Vocabulary) AppendCompletions(keys []uint64, prefix []byte, maxCount int) (_ []uint64, isComplete bool) {
-	start := len(keys)
-	for _, level := range v.levels {
-		completions := level.findCompletions(prefix)
-		if len(keys)-start+len(completions) > maxCount {
-			return keys[:start], false
-		}
-		keys = append(keys, completions...)
+	for added = slices.CompactFunc(added, bytes.Equal); len(added) > 0; {
+		built := newLevel(added, &yielder)
+		levels, added = append(levels, built), added[built.len():]
 	}
-	return keys, true
+	return Vocabulary{levels}
 }
 
-// TypoFinder holds the reusable memory of AppendTypos. Its zero value is ready.
+// VisitCompletions passes the words that start with prefix to visit. If there are more than maxCount, it passes none and returns false.
+func (v Vocabulary) VisitCompletions(prefix []byte, maxCount int, visit func(spelling []byte)) (isComplete bool) {
+	ranges := make([][2]int, 0, 8)
+	for _, level := range v.levels {
+		first, end := level.findCompletions(prefix)
+		if maxCount -= end - first; maxCount < 0 {
+			return false
+		}
+		ranges = append(ranges, [2]int{first, end})
+	}
+	for number, level := range v.levels {
+		for index := ranges[number][0]; index < ranges[number][1]; index++ {
+			visit(level.getSpelling(index))
+		}
+	}
+	return true
+}
+
+// TypoFinder holds the reusable memory of VisitTypos. Its zero value is ready.
 type TypoFinder struct {
 	variants   []uint64
 	candidates []uint32
 }
 
-// AppendTypos appends the keys of all other words that word matches with typos. It reports its estimated work
-// to chargeTime, and stops with an incomplete result once that returns true.
-func (f *TypoFinder) AppendTypos(keys []uint64, v Vocabulary, word *text.Word, chargeTime func(nanoseconds int) (hasExpired bool)) []uint64 {
-	const sketchNanoseconds, spellingNanoseconds, batchLength = 5, 60, 1024
+// VisitTypos passes all other words that word matches with typos to visit. It reports its estimated work
+// to chargeTime, and stops early once that returns true.
+func (f *TypoFinder) VisitTypos(v Vocabulary, word *text.Word, chargeTime func(nanoseconds int) (hasExpired bool), visit func(spelling []byte)) {
+	const sketchNanoseconds, spellingNanoseconds, batchLength = 5, 80, 1024
 	f.variants = appendVariants(f.variants[:0], word.Sketch, word.MaxEdits)
 	for _, level := range v.levels {
 		f.candidates = f.candidates[:0]
@@ -123,19 +125,21 @@ func (f *TypoFinder) AppendTypos(keys []uint64, v Vocabulary, word *text.Word, c
 			for batch := range slices.Chunk(level.findBucket(variant), batchLength) {
 				f.candidates = level.appendCandidates(f.candidates, batch, word)
 				if chargeTime(len(batch) * sketchNanoseconds) {
-					return keys
+					return
 				}
 			}
 		}
 		slices.Sort(f.candidates)
-		for _, index := range slices.Compact(f.candidates) {
-			if entry := level.getEntry(int(index)); word.MatchesWithTypos(entry.Spelling) && !bytes.Equal(entry.Spelling, word.Spelling) {
-				keys = append(keys, entry.Key)
+		for batch := range slices.Chunk(slices.Compact(f.candidates), batchLength/16) {
+			level.prefetchSpellings(batch)
+			for _, index := range batch {
+				if spelling := level.getSpelling(int(index)); word.MatchesWithTypos(spelling) && !bytes.Equal(spelling, word.Spelling) {
+					visit(spelling)
+				}
 			}
-			if chargeTime(spellingNanoseconds) {
-				return keys
+			if chargeTime(len(batch) * spellingNanoseconds) {
+				return
 			}
 		}
 	}
-	return keys
 }

@@ -1,6 +1,7 @@
 package vocabulary
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -23,18 +24,16 @@ func drawWord(random *rand.Rand) string {
 func TestExpansionsEqualBruteForce(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var known Vocabulary
-	var words []string // By key.
+	var words []string
 	for _, count := range []int{7000, 1000, 100, 10} {
-		var added []Entry
+		var added [][]byte
 		for range count {
 			word := drawWord(random)
-			if !slices.Contains(words, word) {
-				words = append(words, word)
-			}
-			added = append(added, Entry{[]byte(word), uint64(slices.Index(words, word))})
+			words, added = append(words, word), append(added, []byte(word))
 		}
-		known = known.Extend(added, func(uint64) bool { return true })
+		known = known.Extend(added, func([]byte) bool { return true })
 	}
+	words = slices.Compact(slices.Sorted(slices.Values(words)))
 	if known.Len() != len(words) || len(known.levels) < 2 {
 		t.Fatalf("the vocabulary has %d words in %d levels, expected %d in several", known.Len(), len(known.levels), len(words))
 	}
@@ -44,37 +43,37 @@ func TestExpansionsEqualBruteForce(t *testing.T) {
 	for range 100 {
 		word := drawWord(random)
 		reference := textmatch.NewQuery(word, api.TextMatch{Typos: true})
-		var expectedTypos, expectedCompletions, typos []uint64
-		for key, other := range words {
+		var expectedTypos, expectedCompletions, typos, completions []string
+		for _, other := range words {
 			if other != word && reference.FindPenalty(word, other) != textmatch.Unmatched {
-				expectedTypos = append(expectedTypos, uint64(key))
+				expectedTypos = append(expectedTypos, other)
 			}
 			if strings.HasPrefix(other, word) {
-				expectedCompletions = append(expectedCompletions, uint64(key))
+				expectedCompletions = append(expectedCompletions, other)
 			}
 		}
 		if analyzer.ParseWords(shard.Secret{}, &query, []byte(word), text.Tolerance{Typos: true}); query.Words[0].MaxEdits > 0 {
-			typos = finder.AppendTypos(nil, known, &query.Words[0], func(int) bool { return false })
+			finder.VisitTypos(known, &query.Words[0], func(int) bool { return false }, func(found []byte) { typos = append(typos, string(found)) })
 		}
-		completions, _ := known.AppendCompletions(nil, []byte(word), len(words))
+		known.VisitCompletions([]byte(word), len(words), func(found []byte) { completions = append(completions, string(found)) })
 		slices.Sort(typos)
 		slices.Sort(completions)
 		if !slices.Equal(typos, expectedTypos) || !slices.Equal(completions, expectedCompletions) {
-			t.Fatalf("%q has the typos %d and the completions %d, expected %d and %d", word, typos, completions, expectedTypos, expectedCompletions)
+			t.Fatalf("%q has the typos %q and the completions %q, expected %q and %q", word, typos, completions, expectedTypos, expectedCompletions)
 		}
 	}
 }
 
 func TestWordsThatAreNoLongerIndexedStayABoundedShare(t *testing.T) {
 	const indexedCount, batchLength = 2000, 100
-	random := rand.New(rand.NewPCG(1, 2))
 	var known Vocabulary
-	for end := uint64(batchLength); end <= 20*indexedCount; end += batchLength {
-		var added []Entry
-		for key := end - batchLength; key < end; key++ {
-			added = append(added, Entry{[]byte(drawWord(random) + " " + drawWord(random) + drawWord(random)), key})
+	for end := batchLength; end <= 20*indexedCount; end += batchLength {
+		var added [][]byte
+		for number := end - batchLength; number < end; number++ {
+			added = append(added, fmt.Appendf(nil, "%06d", number))
 		}
-		if known = known.Extend(added, func(key uint64) bool { return key+indexedCount >= end }); known.Len() > indexedCount*3/2 {
+		firstIndexed := fmt.Sprintf("%06d", end-indexedCount)
+		if known = known.Extend(added, func(spelling []byte) bool { return string(spelling) >= firstIndexed }); known.Len() > indexedCount*3/2 {
 			t.Fatalf("after %d words the vocabulary has %d, expected at most %d", end, known.Len(), indexedCount*3/2)
 		}
 	}
