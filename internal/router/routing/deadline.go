@@ -133,6 +133,9 @@ func (g *Gather) restartRead(now time.Time) {
 	if now.Sub(g.wakeAt) >= minLongPause || g.tracker.hasResumedSince(g.wakeAt.Add(-minLongPause)) {
 		g.Timeout, g.blankDeadline = g.initialTimeout, now.Add(lateTimeoutFactor*g.initialTimeout)
 	}
+	if g.hasCopiedLists {
+		g.discardCopiedLists()
+	}
 	for index := range g.attempts {
 		g.attempts[index] = attempt{Call: g.attempts[index].Call}
 	}

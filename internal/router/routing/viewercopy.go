@@ -143,7 +143,9 @@ func (g *Gather) adoptCopiedLists(coverage *stream.Coverage, now time.Time) {
 	g.tracker.mutex.Unlock()
 	g.completeLookup()
 	g.hasCopiedLists, g.isCopyStale, g.copyLag = true, !coverage.Stale.IsEmpty(), coverage.MaxLag
-	g.isListsOnly, g.isTierDue = false, !g.TopTierShards.IsEmpty()
+	if g.isListsOnly = false; !g.TopTierShards.IsEmpty() {
+		g.mergeTier() // As in mergeWithLists, so that a delayed router does not start a proven read again.
+	}
 }
 
 // lacksViewerShard reports whether the read uses the lists of a copy, and could not keep them if it ended now.

@@ -109,3 +109,28 @@ func TestFaultsWithViewerCopies(t *testing.T) {
 		testCase.checkOutcomes(t, during, after)
 	}
 }
+
+// A router that resumes after the deadline starts the read again. The model checks that its fallback has empty lists.
+func TestRestartedReadForgetsCopiedLists(t *testing.T) {
+	for _, hasUnprovenFeeds := range []bool{false, true} {
+		m := newCopyModel(t, farRoundTrips)
+		m.nodes["a000"].isKilled, m.viewerShardCount, m.read.ViewerRequired, m.hasUnprovenFeeds = true, 1, false, hasUnprovenFeeds
+		m.runFor(time.Second)
+		read := m.read
+		m.attachTier(&read)
+		read.Start = m.now
+		q := &modelQuery{arrival: m.now}
+		q.Begin(m.tracker, &read)
+		calls, _, _ := q.Advance(m.now)
+		if len(calls) != 1 || !calls[0].IsCopyLookup {
+			t.Fatalf("the first calls are %+v, expected a lookup at the copy", calls)
+		}
+		q.HandleReply(calls[0].Index, m.computeCopyReply(m.nodes["a001"], &calls[0]), m.now)
+		m.nodes["a001"].lacksCopy, m.now, m.outcomes = true, m.now.Add(2*queryTimeout), outcomes{}
+		m.advanceQuery(q)
+		m.runFor(time.Second)
+		if !q.isDone || m.lastResult.IsViewerMissing != hasUnprovenFeeds {
+			t.Errorf("hasUnprovenFeeds=%t: the result is %+v", hasUnprovenFeeds, m.lastResult)
+		}
+	}
+}
