@@ -100,6 +100,6 @@ Indexing from the stream would save about 1 µs, but must hold back checkpoints,
 
 ## Not done
 
-- **A further rank profile still takes 80 bytes an item.** Postings are in the order of the profile, so profiles cannot share them. Words and their signatures are about two thirds of that.
+- **A further rank profile still took 80 bytes an item,** until [it left out its words](further-profiles.md). Postings are in the order of the profile, so profiles cannot share them. Words and their signatures are about two thirds of that.
   A profile could omit them until it is first searched by text, but that search would then wait for a build of minutes, or need a plan that reads another profile's whole lists.
 - **The merge after a 10-minute split** is unchanged. On a node that saves indexes, its checkpoints now also write deltas.

@@ -137,6 +137,11 @@ func (n *benchmarkNode) listDenseFeedCases() []queryCase {
 	cases = append(cases, weigh("weighted-sum", "hot", true), weigh("weighted-max", "hot", false))
 	if *hasRate {
 		cases = append(cases,
+			queryCase{"search-by-rate", func(random *workload.Random) *nodeQuery { // The first ones find the profile without words.
+				search := n.drawUnprovenSearch(random)
+				search.plan.Profile = *n.collection.FindProfile(workload.LikeRateProfile.Name)
+				return search
+			}},
 			weigh("weighted-sum-rate", workload.LikeRateProfile.Name, true), weigh("weighted-max-rate", workload.LikeRateProfile.Name, false),
 			compose("for-you", workload.MixFavorites, nodeForYouLimit), compose("for-you-first-call", workload.MixFavorites, workload.FeedLimit),
 			compose("for-you-topics", workload.MixEachTopic, nodeForYouLimit), compose("for-you-topics-first-call", workload.MixEachTopic, workload.FeedLimit),
@@ -234,6 +239,9 @@ func newDenseNode(b *testing.B) *benchmarkNode {
 	}
 	segmentCount := len(node.index.findRanking(node.collection.FindProfile("hot")).View().Segments)
 	b.Logf("%d segments, %d resident bytes an item", segmentCount, readResidentBytes()/node.index.Len())
+	for _, profile := range *node.index.profiles.Load() {
+		b.Logf("profile %s takes %d bytes an item", profile.Profile.Name, profile.EstimateSize()/node.index.Len())
+	}
 	return node
 }
 

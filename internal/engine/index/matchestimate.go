@@ -36,7 +36,7 @@ func (x *Index) findLargestSegment(definition *schema.RankProfile) (largest *ran
 		return nil
 	}
 	for _, next := range profile.View().Segments {
-		if largest == nil || next.Len() > largest.Len() {
+		if !next.LacksWords && (largest == nil || next.Len() > largest.Len()) {
 			largest = next
 		}
 	}

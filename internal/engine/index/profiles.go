@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -222,9 +223,31 @@ func (x *Index) addProfile(definition schema.RankProfile) *indexedProfile {
 			return search.BuildHead(head.Source{Store: x.store, Ranking: added.Ranking, View: view}, definition, length)
 		})
 	}
-	x.profiles.Store(new(append(slices.Clone(*x.profiles.Load()), added)))
+	if x.needsWords(&definition) {
+		added.RequireWords()
+	}
+	x.storeProfiles(append(slices.Clone(*x.profiles.Load()), added))
 	x.store.WaitForWriters() // The build sees every write that did not see the new ranking.
 	return added
+}
+
+// needsWords reports whether a new ranking indexes all words from the start: that of the default profile or else of the first,
+// and one that replaces a ranking that does.
+func (x *Index) needsWords(definition *schema.RankProfile) bool {
+	if first := cmp.Or(x.collection.FindDefaultProfile(), &listDefinitions(x.collection)[0]); first.Name == definition.Name {
+		return true
+	}
+	return slices.ContainsFunc(*x.profiles.Load(), func(other *indexedProfile) bool { return other.Profile.Name == definition.Name && other.NeedsWords() })
+}
+
+// storeProfiles takes a removed ranking from searches before it takes it from writers.
+func (x *Index) storeProfiles(profiles []*indexedProfile) {
+	rankings := make([]*ranking.Ranking, len(profiles))
+	for index, profile := range profiles {
+		rankings[index] = profile.Ranking
+	}
+	x.rankings.SetRankings(rankings)
+	x.profiles.Store(&profiles)
 }
 
 func (x *Index) removeProfiles(shouldRemove func(*indexedProfile) bool) {
@@ -239,7 +262,10 @@ func (x *Index) removeProfiles(shouldRemove func(*indexedProfile) bool) {
 	if len(removed) == 0 {
 		return
 	}
-	x.profiles.Store(&kept)
+	x.storeProfiles(kept)
+	if len(kept) > 0 && !slices.ContainsFunc(kept, (*indexedProfile).NeedsWords) {
+		kept[0].RequireWords()
+	}
 	x.store.WaitForWriters()
 	for _, profile := range removed {
 		x.closing.Go(profile.close)

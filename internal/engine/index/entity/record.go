@@ -160,6 +160,7 @@ type Terms struct {
 	KeywordCount int
 	// ConsumeBlobKeys, if set, receives the keys of each text that is a blob, instead of Keys.
 	ConsumeBlobKeys func(keys []uint64)
+	OmitsWords      bool // ExtractTerms does not analyze texts.
 
 	spans    [schema.MaxFields]struct{ start, end int32 }
 	analyzer text.Analyzer
@@ -223,7 +224,9 @@ func (l *Layout) ExtractTerms(terms *Terms, words []uint64, record Record) {
 			keys = append(keys, TermKey(field.ID, PresenceKey))
 			terms.spans[field.ID].start, terms.spans[field.ID].end = int32(len(keys)-1), int32(len(keys))
 		case schema.TypeText:
-			wordKeys = terms.appendWordKeys(l.hasher.Secret, wordKeys, body, (*TermFilter)(record.findBlob(body)))
+			if !terms.OmitsWords {
+				wordKeys = terms.appendWordKeys(l.hasher.Secret, wordKeys, body, (*TermFilter)(record.findBlob(body)))
+			}
 		}
 	}
 	terms.Keys, terms.KeywordCount, terms.wordKeys = append(keys, wordKeys...), len(keys), wordKeys

@@ -267,10 +267,11 @@ func (b *build) indexPart(part *buildPart) {
 	builder := segment.NewBuilder(len(part.entries), len(rangeFields))
 	var (
 		row        entity.Row
-		terms      = entity.Terms{ConsumeBlobKeys: builder.AddWords}
+		terms      = entity.Terms{ConsumeBlobKeys: builder.AddWords, OmitsWords: output.LacksWords}
 		columnKeys []uint64
 	)
 	output.FuzzyFields = b.group.GetFuzzyFields()
+	output.LacksWords = b.mayOmitWords(output)
 	fuzzy := newFuzzyCollector(output.FuzzyFields)
 	b.forEachBatch(part.entries, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
 		if builder.CountPostings() > b.group.maxPostingCount {
@@ -294,6 +295,9 @@ func (b *build) indexPart(part *buildPart) {
 			keywordKeys := terms.Keys[:terms.KeywordCount]
 			if isCurrent && fuzzy != nil {
 				keywordKeys = fuzzy.addKeys(keywordKeys, b.store.Layout(), b.store.Record(row.Record))
+			}
+			if output.LacksWords { // A memtable has kept them.
+				terms.Keys = terms.Keys[:terms.KeywordCount]
 			}
 			builder.Add(terms.Keys[terms.KeywordCount:], keywordKeys, columnKeys)
 		}

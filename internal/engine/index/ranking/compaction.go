@@ -104,7 +104,7 @@ func (r *Ranking) claimCompaction(ratio float64) (inputs []*Segment, weight int,
 		default:
 			later = append(later, segment)
 		}
-		if segment.needsRebuild() || r.group.hasOtherFuzzyFields(segment) {
+		if lacksTerms := r.group.hasOtherFuzzyFields(segment) || (segment.LacksWords && r.NeedsWords()); lacksTerms || segment.needsRebuild() {
 			rebuildCandidates = append(rebuildCandidates, segment)
 		}
 	}

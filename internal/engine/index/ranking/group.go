@@ -28,6 +28,7 @@ type Group struct {
 	// partWeight starts as maxSegmentWeight, and falls whenever the entities of a part exceed maxPostingCount.
 	partWeight   atomic.Int64
 	rankingCount atomic.Int32
+	rankings     atomic.Pointer[[]*Ranking]
 	fuzzyFields  atomic.Pointer[schema.FieldList]
 	// Each semaphore holds one element for each running build of its kind. A single ranking seldom waits for one.
 	initialBuilds, flushes chan struct{}

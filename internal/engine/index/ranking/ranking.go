@@ -53,9 +53,10 @@ type Ranking struct {
 	isClosed           atomic.Bool
 	closed             chan struct{} // Closed once isClosed is set.
 	builds             sync.WaitGroup
-	listed             listedFilters
-	demand             *invertedFileDemand
-	publishMutex       sync.Mutex // Held while the segments change. It is acquired before mutex.
+	wordState
+	listed       listedFilters
+	demand       *invertedFileDemand
+	publishMutex sync.Mutex // Held while the segments change. It is acquired before mutex.
 
 	_ cpu.CacheLinePad // Searches read the fields above, and every new entry writes those below.
 	// mutex guards the fields below, appends to the open memtable, and stores to view and isClosed.

@@ -45,6 +45,7 @@ type SavedSegment struct {
 	UntiedBounds blockfile.Block `json:"untied_bounds"`
 	IDKeys       blockfile.Block `json:"id_keys"`
 	Columns      []savedColumn   `json:"columns"`
+	LacksWords   bool            `json:"lacks_words,omitzero"`
 	// Words is present only with FuzzyFields.
 	FuzzyFields schema.FieldList `json:"fuzzy_fields,omitempty"`
 	Words       blockfile.Block  `json:"words,omitzero"`
@@ -116,7 +117,7 @@ func (c *Claim) Save(writer *blockfile.Writer) (saved []SavedSegment) {
 }
 
 func (r *Ranking) saveSegment(writer *blockfile.Writer, source *Segment, words *wordSaver) SavedSegment {
-	saved, current := SavedSegment{RankOffset: source.RankOffset, Weight: source.weight}, make(segment.RankSet, source.WordCount())
+	saved, current := SavedSegment{RankOffset: source.RankOffset, Weight: source.weight, LacksWords: source.LacksWords}, make(segment.RankSet, source.WordCount())
 	limits := offheap.NewBuffer[sumLimit](source.Len())
 	defer limits.Free()
 	layout, slots := r.store.Layout(), make([]uint32, 0, 16*batchLength)
@@ -177,6 +178,10 @@ func (r *Ranking) Load(reader *blockfile.Reader, saved []SavedSegment, emptySlot
 	slices.SortStableFunc(saved, func(a, b SavedSegment) int { return b.Length - a.Length }) // The small ones fill the processors' last gaps.
 	for index := range saved {
 		loaded := &Segment{RankOffset: saved[index].RankOffset, weight: max(saved[index].Weight, 1), FuzzyFields: saved[index].FuzzyFields}
+		loaded.LacksWords = saved[index].LacksWords
+		if !loaded.LacksWords && !loaded.isFirst() {
+			r.RequireWords()
+		}
 		view.Segments = append(view.Segments, loaded)
 		group.Go(func() error {
 			var limits offheap.Buffer[sumLimit]

@@ -48,6 +48,7 @@ type Segment struct {
 	// score from that step on of an entry that was not sorted at the bound.
 	bounds, untiedBounds []float64
 	weight               int
+	LacksWords           bool             // It has no list of a word. See words.go.
 	FuzzyFields          schema.FieldList // Those of the collection when the segment was built.
 	invertedFiles
 

@@ -51,7 +51,7 @@ var counterPool = sync.Pool{New: func() any {
 func Count(store *entity.Store, order *ranking.Ranking, plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
 	c := counterPool.Get().(*counter)
 	defer counterPool.Put(c)
-	c.store, c.layout, c.ranking, c.plan, c.scope = store, store.Layout(), order, plan, scope
+	c.store, c.layout, c.ranking, c.plan, c.scope = store, store.Layout(), preferWordRanking(order), plan, scope
 	if !c.hasPlanFields() {
 		return query.ErrSchemaUnknown
 	}

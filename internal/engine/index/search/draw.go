@@ -61,7 +61,7 @@ func Draw(store *entity.Store, order *ranking.Ranking, plan *query.Plan, scope *
 	defer drawerPool.Put(d)
 	sourceless := *plan
 	sourceless.Sources, sourceless.SumsBoosts, sourceless.Similarity = nil, false, query.Similarity{}
-	d.store, d.layout, d.ranking, d.plan, d.scope = store, store.Layout(), order, &sourceless, scope
+	d.store, d.layout, d.ranking, d.plan, d.scope = store, store.Layout(), preferWordRanking(order), &sourceless, scope
 	if !d.hasPlanFields() {
 		return picks, 0, query.ErrSchemaUnknown
 	}

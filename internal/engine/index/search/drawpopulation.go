@@ -93,7 +93,8 @@ func (d *drawer) findShortestLists(target *ranking.Segment) {
 			d.proposeFilter(target, filter)
 		}
 	}
-	for index := 0; index < len(d.requiredTerms) && d.shortest.count > 0; index++ {
+	firstTerm := len(d.text.Terms) * toInt(target.LacksWords) // The terms of the text come first.
+	for index := firstTerm; index < len(d.requiredTerms) && d.shortest.count > 0; index++ {
 		if d.proposed.reset(); d.addTermPostings(target, d.requiredTerms[index]) {
 			d.keepIfShorter()
 		}

@@ -180,6 +180,10 @@ func (m *sourceMatcher) sumColumnBoosts(columns *ranking.Columns, rank uint32) f
 
 // queueTextSource is queueSource for a source with text. Its cursor reads the ranks that have all terms in any text field.
 func (s *searcher) queueTextSource(plan *segmentPlan, source *condition) bool {
+	if plan.segment.LacksWords {
+		s.hasMetWordless = true
+		return false
+	}
 	s.terms = s.terms[:0]
 	for _, key := range source.text.Terms {
 		if slices.Contains(s.text.Terms, key) { // The plan has its clause.

@@ -49,7 +49,7 @@ func (s *searcher) newPlan(target *ranking.Segment, firstRank uint32) *segmentPl
 // openSegment plans a segment and queues its cursors.
 func (s *searcher) openSegment(plan *segmentPlan) {
 	plan.isOpen = true
-	if !s.planClauses(plan) {
+	if s.defersSegment(plan) || !s.planClauses(plan) {
 		return
 	}
 	if s.isComposed {
@@ -100,6 +100,18 @@ func (s *searcher) newClause(isNegated bool) *clause {
 }
 
 func (s *searcher) planText(plan *segmentPlan) bool {
+	if !s.planTerms(plan) {
+		return false
+	}
+	return !s.words.isActive() || plan.segment.LacksWords || s.planWords(plan)
+}
+
+// planTerms adds the clauses of the words that every match has.
+func (s *searcher) planTerms(plan *segmentPlan) bool {
+	if plan.segment.LacksWords && s.hasText() {
+		plan.pending, s.hasMetWordless = allChecks, true
+		return true
+	}
 	if s.text.NeedsVerification() {
 		plan.pending |= checkText
 	}
@@ -121,7 +133,7 @@ func (s *searcher) planText(plan *segmentPlan) bool {
 		word.lists = append(word.lists, plan.segment.List(term))
 		plan.addClause(word)
 	}
-	return !s.words.isActive() || s.planWords(plan)
+	return true
 }
 
 func (s *searcher) planFilters(plan *segmentPlan, filters []condition) bool {

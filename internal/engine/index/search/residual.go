@@ -144,7 +144,7 @@ func (s *searcher) findListedCondition(plan *segmentPlan, conditions []condition
 		switch candidate := &conditions[index]; {
 		case candidate.operator == query.OperatorIn && candidate.field.HasTerms():
 			return candidate
-		case candidate.text != nil && len(candidate.text.Terms) > 0:
+		case candidate.text != nil && len(candidate.text.Terms) > 0 && !plan.segment.LacksWords:
 			return candidate
 		case s.hasBuckets(plan, candidate):
 			listed = candidate

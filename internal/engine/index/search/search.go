@@ -61,6 +61,7 @@ type searcher struct {
 	rowBatch
 
 	sources sourceSet
+	wordlessState
 	headState
 	traversal
 	composition
@@ -100,6 +101,7 @@ func (s *searcher) findHits(heads *head.Cache) (isFinal bool) {
 	case s.ranking != nil:
 		s.searchRanking(heads)
 		s.reportFilterCost()
+		s.reportWordlessCost()
 		if s.head != nil {
 			s.reportHeadCosts()
 		}
@@ -189,6 +191,7 @@ func (s *searcher) prepareSearch(limit int) bool {
 	s.timer = timer{scope: s.scope}
 	s.prepareExclusions()
 	s.prepareText()
+	s.wordlessState = wordlessState{}
 	s.requiredTerms, s.usedRecordBytes = s.requiredTerms[:0], s.estimateUsedRecordBytes()
 	for _, term := range s.text.Terms {
 		s.requiredTerms = append(s.requiredTerms, entity.TermKey(entity.TextField, term))

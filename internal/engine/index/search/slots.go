@@ -64,6 +64,7 @@ func (s *searcher) searchAllSlots() {
 // searchMemtables runs after searchSegments, which relies on it for the entities whose entries
 // became outdated while it ran.
 func (s *searcher) searchMemtables() {
+	s.searchWordRanking()
 	earlierCount, earlierTime, start, end := s.candidateCount, s.timer.total, s.memtableStart, s.view.EndSequence()
 	if s.approximation.isApplied { // It may have ended in the head although entries below that can enter.
 		start = 0
