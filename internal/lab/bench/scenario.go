@@ -67,6 +67,7 @@ func listScenarios() []scenario {
 		newRealViewerScenario(),
 		newNodeShareScenario(),
 		newPersonalisedScenario(),
+		newReplaceVectorsScenario(),
 	}, listQueryScenarios(), listWriteScenarios(), listFaultScenarios())
 }
 

@@ -24,11 +24,13 @@ type Verification struct {
 	// CheckedItems counts each item once for every region that it was read from.
 	CheckedItems int `json:"checked_items"`
 	// WrongItemRanges counts the reads of up to 1,000 items in which one was wrong or absent.
-	WrongItemRanges int      `json:"wrong_item_ranges"`
-	CheckedQueries  int      `json:"checked_queries"`
-	WrongQueries    int      `json:"wrong_queries"`
-	Errors          []string `json:"errors,omitempty"`
-	Gates           []Gate   `json:"gates"`
+	WrongItemRanges int `json:"wrong_item_ranges"`
+	CheckedQueries  int `json:"checked_queries"`
+	WrongQueries    int `json:"wrong_queries"`
+	// Recalls holds that of each page with a similarity that was built by brute force.
+	Recalls []float64 `json:"recalls,omitempty"`
+	Errors  []string  `json:"errors,omitempty"`
+	Gates   []Gate    `json:"gates"`
 
 	mutex sync.Mutex
 }
@@ -92,12 +94,16 @@ func combineVerifications(all []*Verification) *Verification {
 		total.WrongItemRanges += other.WrongItemRanges
 		total.CheckedQueries += other.CheckedQueries
 		total.WrongQueries += other.WrongQueries
+		total.Recalls = append(total.Recalls, other.Recalls...)
 		total.Errors = appendExamples(total.Errors, other.Errors...)
 	}
 	total.Gates = []Gate{
 		newCorrectnessGate("digests", total.DivergentShards == 0, "%d shards differ", total.DivergentShards),
 		newCorrectnessGate("counters", total.WrongItemRanges == 0, "%d items read, %d wrong ranges", total.CheckedItems, total.WrongItemRanges),
 		newCorrectnessGate("brute_force", total.WrongQueries == 0, "%d of %d answers differ", total.WrongQueries, total.CheckedQueries),
+	}
+	if len(total.Recalls) > 0 {
+		total.Gates = append(total.Gates, checkRecall(total.Recalls))
 	}
 	return total
 }
@@ -149,7 +155,7 @@ func (s *session) verifyQueries(ctx context.Context, result *Verification) error
 			return err
 		}
 		if attempt.answerErr == nil {
-			attempt.answerErr = s.annotateError(s.history.CheckSettledPage(&attempt.query, &attempt.answer), &attempt.query)
+			attempt.answerErr = s.checkSettledPage(&attempt.query, &attempt.answer, result)
 		}
 		result.recordError(&result.WrongQueries, attempt.answerErr)
 		if attempt.answerErr == nil {

@@ -23,15 +23,16 @@ type Hit struct {
 
 // Answer is the response to a query.
 type Answer struct {
-	Hits             []Hit
-	Degraded         bool
-	ViewerMissing    bool
-	MissingShards    []int
-	StaleShards      []int
-	Reasons          []string
-	TookMs, MaxLagMs float64
-	NextCursor       []byte // It may alias the decoded body.
-	Explain          []byte // The JSON of a traced query's calls. It aliases the decoded body.
+	Hits                            []Hit
+	Degraded                        bool
+	ViewerMissing                   bool
+	IsApproximate, IsSimilarityUsed bool
+	MissingShards                   []int
+	StaleShards                     []int
+	Reasons                         []string
+	TookMs, MaxLagMs                float64
+	NextCursor                      []byte // It may alias the decoded body.
+	Explain                         []byte // The JSON of a traced query's calls. It aliases the decoded body.
 }
 
 // Reset empties the answer and keeps its buffers.

@@ -40,6 +40,10 @@ func (a *Answer) DecodeJSON(body []byte) error {
 			requiredCount++
 		case "viewer_missing":
 			a.ViewerMissing = s.readBool()
+		case "approximate":
+			a.IsApproximate = s.readBool()
+		case "similarity_used":
+			a.IsSimilarityUsed = s.readBool()
 		case "next_cursor":
 			a.NextCursor = s.readString()
 		case "took_ms":

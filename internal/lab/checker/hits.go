@@ -44,6 +44,9 @@ func (h *History) CheckAnswer(query *workload.Query, answer *Answer, requireSett
 	if err := h.checkCoverage(query, answer); err != nil {
 		return err
 	}
+	if err := checkSimilarityFlags(query, answer); err != nil {
+		return err
+	}
 	var returned indexFilter
 	if err := checkOrder(query, answer.Hits, &returned); err != nil {
 		return err
@@ -54,7 +57,7 @@ func (h *History) CheckAnswer(query *workload.Query, answer *Answer, requireSett
 			return fmt.Errorf("hit v%d: item was never uploaded", answer.Hits[position].Item)
 		}
 	}
-	check := hitCheck{history: h, query: query, weights: getAppliedWeights(query, answer), listsKnown: true}
+	check := hitCheck{history: h, query: query, weights: getAppliedWeights(query, answer), taste: getAppliedTaste(query, answer), listsKnown: true}
 	if viewer := h.findAppliedViewer(query, answer); viewer != nil {
 		viewer.mutex.Lock()
 		defer viewer.mutex.Unlock()
@@ -126,6 +129,7 @@ type hitCheck struct {
 	query   *workload.Query
 	lists   viewerLists
 	weights *workload.InterestWeights
+	taste   *workload.StoredEmbedding
 	// listsKnown is false if the server may have used any earlier state of the viewer's sets.
 	listsKnown bool
 }
@@ -161,7 +165,7 @@ func (c *hitCheck) checkHit(hit *Hit, requireSettled bool) error {
 		first, last = getRevisions(state, requireSettled)
 	}
 	if c.query.Kind == workload.QueryPersonalised {
-		return c.checkPersonalisedHit(hit, item.CreatedAtMs, first, last)
+		return c.checkPersonalisedHit(hit, item.CreatedAtMs, first, last, requireSettled)
 	}
 	boost := hit.Score - c.query.ComputeBaseScore(hit.Counters, item.CreatedAtMs)
 	if c.query.Kind == workload.QuerySearch {

@@ -115,28 +115,29 @@ func getAppliedWeights(query *workload.Query, answer *Answer) *workload.Interest
 }
 
 // checkPersonalisedHit is the part of checkHit that follows the bounds of the counters.
-func (c *hitCheck) checkPersonalisedHit(hit *Hit, createdAtMs int64, first, last workload.Revision) error {
+func (c *hitCheck) checkPersonalisedHit(hit *Hit, createdAtMs int64, first, last workload.Revision, requireSettled bool) error {
 	if hit.IsExplored && !c.history.isInPool(hit.Counters, createdAtMs) {
 		return errors.New("item is explored, but does not pass the filters of explore")
 	}
 	boost := computeUsualScore(hit) - workload.ComputeBaseScore(hit.Counters, createdAtMs)
 	mayFollow, mustFollow := c.getFollowState(hit.Creator)
+	bonuses := c.history.listBonuses(make([]float64, 0, 2), c.taste, hit.Item, requireSettled)
 	for expected := range c.history.listPersonalisedBoosts(c.weights, hit.Item, itemVersions{first, last, mayFollow, mustFollow}) {
-		if isNear(boost, expected) {
+		if slices.ContainsFunc(bonuses, func(bonus float64) bool { return isNear(boost, expected+bonus) }) {
 			return nil
 		}
 	}
-	return fmt.Errorf("score %v with counters %v implies boost %v, which does not fit the viewer's weights and follows", hit.Score, hit.Counters, boost)
+	return fmt.Errorf("score %v with counters %v implies boost %v, which does not fit the viewer's weights, follows and taste", hit.Score, hit.Counters, boost)
 }
 
-// setPersonalisedBounds completes NewSample. last gets the lowest usual score of the ranked hits.
+// setPersonalisedBounds completes NewSample. last gets the lowest usual score of the ranked hits. An approximate answer may omit any item.
 func (s *Sample) setPersonalisedBounds(answer *Answer) {
 	ranked, isWhole := listRankedHits(nil, answer.Hits)
 	s.answer.Hits, s.answer.ViewerMissing, s.last = ranked, answer.ViewerMissing, Hit{Score: math.Inf(1)}
-	for position := 0; position < len(ranked) && isWhole; position++ {
+	for position := 0; position < len(ranked) && isWhole && !answer.IsApproximate; position++ {
 		s.last.Score = min(s.last.Score, computeUsualScore(&ranked[position]))
 	}
-	s.minBaseScore = s.last.Score - maxPersonalisedBoost
+	s.minBaseScore = s.last.Score - maxPersonalisedBoost - getMaxBonus(getAppliedTaste(&s.Query, answer))
 }
 
 // belongsInPersonalisedPage is belongsInPage for a personalised query.
@@ -145,6 +146,7 @@ func (s *omissionScan) belongsInPersonalisedPage(sample *Sample, state *itemStat
 	mayFollow, mustFollow := sample.lists.getFollowState(candidate.Creator)
 	weights := getAppliedWeights(&sample.Query, &sample.answer)
 	usualScore := candidate.Score + slices.Min(slices.Collect(s.listPersonalisedBoosts(weights, candidate.Item, itemVersions{first, last, mayFollow, mustFollow})))
+	usualScore += s.findLowestBonus(getAppliedTaste(&sample.Query, &sample.answer), candidate.Item)
 	lowestRate := candidate.Counters
 	lowestRate[workload.OpView] = state.sent.getCounters()[workload.OpView]
 	candidate.Score = usualScore + workload.ComputeRerankTerm(lowestRate)
@@ -152,10 +154,11 @@ func (s *omissionScan) belongsInPersonalisedPage(sample *Sample, state *itemStat
 }
 
 // CheckSettledPage compares a complete answer to a personalised query with brute force over all items. Every op must be settled.
-// It returns nil for other queries, and if other load generators write some of the items.
-func (h *History) CheckSettledPage(query *workload.Query, answer *Answer) error {
+// recall is the share of the exact page's ranked hits that it has. Only an approximate answer may have less than all.
+// Both results are zero for other queries, and if other load generators write some of the items.
+func (h *History) CheckSettledPage(query *workload.Query, answer *Answer) (recall float64, err error) {
 	if query.Kind != workload.QueryPersonalised || h.Partition.Count > 1 {
-		return nil
+		return 0, nil
 	}
 	candidates, poolSize := h.rankSettledItems(query)
 	var page []Hit
@@ -169,14 +172,15 @@ func (h *History) CheckSettledPage(query *workload.Query, answer *Answer) error 
 	}
 	explored := slices.DeleteFunc(slices.Clone(answer.Hits), func(hit Hit) bool { return !hit.IsExplored })
 	if expected := min(poolSize, len(workload.ExploredPositions)); len(explored) != expected {
-		return fmt.Errorf("%d hits are explored, expected %d of a pool of %d", len(explored), expected, poolSize)
+		return 0, fmt.Errorf("%d hits are explored, expected %d of a pool of %d", len(explored), expected, poolSize)
 	}
 	page = slices.DeleteFunc(page, func(hit Hit) bool { return containsItem(explored, hit.Item) })
 	page = page[:min(len(page), query.Limit-len(explored))]
-	if ranked, _ := listRankedHits(nil, answer.Hits); !slices.EqualFunc(ranked, page, func(a, b Hit) bool { return a.Item == b.Item }) {
-		return fmt.Errorf("the ranked hits are %v, expected %v", listItems(ranked), listItems(page))
+	ranked, _ := listRankedHits(nil, answer.Hits)
+	if !answer.IsApproximate && !slices.EqualFunc(ranked, page, func(a, b Hit) bool { return a.Item == b.Item }) {
+		return 0, fmt.Errorf("the ranked hits are %v, expected %v", listItems(ranked), listItems(page))
 	}
-	return nil
+	return computeRecall(ranked, page), nil
 }
 
 func listItems(hits []Hit) (items []uint32) {
@@ -211,12 +215,13 @@ func (h *History) rankSettledItems(query *workload.Query) (candidates []Hit, poo
 		if h.isInPool(hit.Counters, createdAtMs) {
 			poolSize++
 		}
-		if hit.Score = workload.ComputeBaseScore(hit.Counters, createdAtMs); hit.Score+maxPersonalisedBoost < minScore {
+		if hit.Score = workload.ComputeBaseScore(hit.Counters, createdAtMs); hit.Score+maxPersonalisedBoost+getMaxBonus(query.Taste) < minScore {
 			continue
 		}
 		revision, _ := getRevisions(state, true)
 		follows, _ := viewer.lists.getFollowState(hit.Creator)
 		hit.Score += slices.Collect(h.listPersonalisedBoosts(query.Weights, item, itemVersions{revision, revision, follows, follows}))[0]
+		hit.Score += h.findLowestBonus(query.Taste, item)
 		if candidates = append(candidates, hit); len(candidates) == 2*workload.RerankCandidates {
 			keepBest()
 		}

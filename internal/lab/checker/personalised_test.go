@@ -82,7 +82,8 @@ func TestChecksPersonalisedPages(t *testing.T) {
 		}), "filters of explore"},
 	} {
 		f.buildPersonalisedAnswer(testCase.recipe)
-		err := cmp.Or(f.checkAnswer(), f.history.CheckSettledPage(&f.query, f.answer))
+		_, settledErr := f.history.CheckSettledPage(&f.query, f.answer)
+		err := cmp.Or(f.checkAnswer(), settledErr)
 		if (err == nil) != (testCase.expectedError == "") || (err != nil && !strings.Contains(err.Error(), testCase.expectedError)) {
 			t.Errorf("%s: error is %v, expected %q", name, err, testCase.expectedError)
 		}

@@ -11,6 +11,8 @@ const (
 	HashtagField ExtraFields = 1 << iota
 	// AudienceFields are the keyword "country" and the number "age_rating".
 	AudienceFields
+	// EmbeddingField is the vector "embedding". Unlike the others, OpReplaceEmbedding changes it.
+	EmbeddingField
 	// FuzzyCaption adds no field, and makes "caption" fuzzy.
 	FuzzyCaption
 )
@@ -59,6 +61,9 @@ func (w *Workload) BuildItemSchema(profiles ...*Profile) api.Schema {
 		schema.Fields["country"], schema.Fields["age_rating"] = api.Field{Type: "keyword"}, api.Field{Type: "number"}
 	}
 	schema.Fields["caption"] = api.Field{Type: "text", Fuzzy: w.ExtraFields&FuzzyCaption != 0}
+	if w.ExtraFields&EmbeddingField != 0 {
+		schema.Fields["embedding"] = api.Field{Type: "vector", Dimensions: EmbeddingDimensions}
+	}
 	for _, profile := range profiles {
 		schema.RankProfiles[profile.Name] = profile.buildDefinition()
 	}

@@ -70,6 +70,8 @@ func (w *Workload) AppendOpJSON(buffer []byte, op *Op) []byte {
 		buffer = w.appendUpload(buffer, op.Entity)
 	case OpEdit:
 		buffer = w.appendRevision(buffer, op.Entity, Edited)
+	case OpReplaceEmbedding:
+		buffer = appendEmbedding(append(buffer, `"set":{`...), "embedding", w.ItemEmbedding(op.Entity, Edited))
 	case OpDelete:
 		return append(buffer, `"delete":true}`...)
 	case OpAddSeen:
@@ -135,6 +137,9 @@ func (w *Workload) appendExtraFields(buffer []byte, index uint32) []byte {
 		}
 		buffer = appendIDMember(buffer, "hashtags", hashtagPrefix, numbers...)
 	}
+	if w.ExtraFields&EmbeddingField != 0 {
+		buffer = appendEmbedding(buffer, "embedding", w.ItemEmbedding(index, Original))
+	}
 	if w.ExtraFields&AudienceFields != 0 {
 		audience := w.ItemAudience(index)
 		buffer = AppendID(append(buffer, `"country":"`...), countryPrefix, uint32(audience.Country))
@@ -168,7 +173,7 @@ func (w *Workload) AppendQueryJSON(buffer []byte, query *Query) []byte {
 	case QueryFeed:
 		buffer = appendFilters(appendSources(buffer, query), query)
 	case QueryPersonalised:
-		buffer = appendFilters(w.appendPersonalisation(buffer), query)
+		buffer = appendFilters(w.appendPersonalisation(buffer, query), query)
 	case QuerySearch:
 		buffer, extraField = appendFilters(appendSearchText(buffer, query), query), `,"caption"`
 	case QueryLookup, QueryEntity:

@@ -44,6 +44,8 @@ const (
 	OpUpload
 	OpEdit
 	OpDelete
+	// OpReplaceEmbedding stores an item's second embedding.
+	OpReplaceEmbedding
 	OpAddSeen
 	OpAddHidden
 	OpFollow
@@ -51,7 +53,7 @@ const (
 	OpCreateViewer
 	// OpImportSeen adds Lists.Seen to a viewer that an OpCreateViewer has created.
 	OpImportSeen
-	// OpSetInterests stores a viewer's InterestWeights.
+	// OpSetInterests stores a viewer's InterestWeights and, with EmbeddingField, its taste.
 	OpSetInterests
 	// OpSwipe adds to three keys of those, from the one numbered Element.
 	OpSwipe

@@ -75,10 +75,13 @@ func ComputeRerankTerm(counters Counters) float64 {
 func (w *Workload) GetExploreStartMs() int64 { return w.epochMs - dayMs }
 
 // BuildPersonalisedViewerSchema returns ViewerSchema with the fields that OpSetInterests writes.
-func BuildPersonalisedViewerSchema() api.Schema {
+func (w *Workload) BuildPersonalisedViewerSchema() api.Schema {
 	schema := ViewerSchema()
 	for _, name := range []string{interestsField, manyInterestsField} {
 		schema.Fields[name] = api.Field{Type: "weights", HalfLife: "72h"}
+	}
+	if w.ExtraFields&EmbeddingField != 0 {
+		schema.Fields["taste"] = api.Field{Type: "vector", Dimensions: EmbeddingDimensions}
 	}
 	return schema
 }
@@ -87,11 +90,17 @@ func BuildPersonalisedViewerSchema() api.Schema {
 func (w *Workload) NewPersonalisedQuery(viewer uint32) Query {
 	query := w.NewFeedQuery(viewer)
 	query.Kind, query.Weights = QueryPersonalised, w.InterestWeights(viewer)
+	if w.ExtraFields&EmbeddingField != 0 {
+		query.Taste = new(w.ViewerTaste(viewer).Quantize())
+	}
 	return query
 }
 
-// appendInterests appends an unclosed "initial" object.
+// appendInterests appends any "set" object, and an unclosed "initial" object.
 func (w *Workload) appendInterests(buffer []byte, viewer uint32) []byte {
+	if w.ExtraFields&EmbeddingField != 0 {
+		buffer = append(closeList(appendEmbedding(append(buffer, `"set":{`...), "taste", w.ViewerTaste(viewer)), '}'), ',')
+	}
 	buffer = append(buffer, `"initial":{`...)
 	for _, weights := range []*InterestWeights{w.InterestWeights(viewer), w.drawInterestWeights(viewer, ManyInterestCount)} {
 		buffer = appendStrings(buffer, `"`, weights.Field, `":{"value":{`)
@@ -111,7 +120,12 @@ var personalisedMembers = fmt.Sprintf(`"boost_mode":"sum","sources":[{"field":"c
 	`"explore":{"positions":[%d,%d],"filters":[{"field":"views","lt":%d},{"field":"created_at","gte":"`,
 	FollowBoost, InterestBoost, RerankCandidates, likeRateWeight, MaxCreatorHits, CreatorGap, ExploredPositions[0], ExploredPositions[1], ExploreViewLimit)
 
+var similarityMember = fmt.Sprintf(`"similarity":{"field":"embedding","to_viewer":"taste","weight":%d},`, SimilarityWeight)
+
 // appendPersonalisation appends the members that a personalised query has instead of a feed's sources.
-func (w *Workload) appendPersonalisation(buffer []byte) []byte {
+func (w *Workload) appendPersonalisation(buffer []byte, query *Query) []byte {
+	if query.Taste != nil {
+		buffer = append(buffer, similarityMember...)
+	}
 	return append(appendTimestamp(append(buffer, personalisedMembers...), w.GetExploreStartMs()), `"}]},`...)
 }

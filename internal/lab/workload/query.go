@@ -54,6 +54,7 @@ type Query struct {
 	Hashtag        uint16
 	Mix            Mix              // Of a QueryFeed.
 	Weights        *InterestWeights // Of the viewer of a QueryPersonalised. In a QueryFeed, they replace the boosts of the topics.
+	Taste          *StoredEmbedding // Of the viewer of a QueryPersonalised, if items have an EmbeddingField.
 	Restrictions
 	// Profile is nil for the profile "hot".
 	Profile *Profile

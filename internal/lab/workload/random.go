@@ -29,6 +29,8 @@ const (
 	purposeSeenImport
 	purposeThemeWord
 	purposeInterestWeights
+	purposeItemEmbedding
+	purposeViewerTaste
 )
 
 func (w *Workload) deriveRandom(purpose purpose, index uint64) Random {
