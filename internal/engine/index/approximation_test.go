@@ -171,6 +171,15 @@ func (f *recallFixture) prepareCase(c recallCase) {
 	}
 }
 
+func countCommonHits(actual, expected []query.Hit) (count int) {
+	for _, hit := range expected {
+		if slices.ContainsFunc(actual, func(found query.Hit) bool { return string(found.JSON) == string(hit.JSON) }) {
+			count++
+		}
+	}
+	return count
+}
+
 type recallResult struct {
 	mean, worstTwentieth, approximateShare, meanCandidates float64
 }
@@ -186,9 +195,7 @@ func (f *recallFixture) measureRecall(c recallCase) (result recallResult) {
 		plan.Similarity.IsExact = true
 		expected, err := searchIndex(f.index, plan, f.newScope(c.limit))
 		assertion.RequireNoError(f, err)
-		foundCount := len(slices.DeleteFunc(expected, func(hit query.Hit) bool {
-			return !slices.ContainsFunc(actual, func(found query.Hit) bool { return string(found.JSON) == string(hit.JSON) })
-		}))
+		foundCount := countCommonHits(actual, expected)
 		if len(actual) != c.limit || (foundCount < c.limit && !encoded.IsApproximate) {
 			f.Fatalf("%v: target %d has %d hits, %d of the exact ones, and IsApproximate %t", c, target, len(actual), foundCount, encoded.IsApproximate)
 		}

@@ -71,6 +71,10 @@ func (n *benchmarkNode) newItemValues(index uint32, revision workload.Revision) 
 	values[n.findField("language")] = schema.StringValue(schema.TypeKeyword, workload.LanguageName(item.Language))
 	values[n.findField("caption")] = workload.AppendCaption(append(make([]byte, 0, 96), byte(schema.TypeText)), item.Language, caption.Values())
 	values[n.findField("created_at")] = schema.TimestampValue(time.UnixMilli(item.CreatedAtMs))
+	if field, hasEmbedding := n.collection.FindField("embedding"); hasEmbedding {
+		embedding := n.ItemEmbedding(index, workload.Original)
+		values[field] = newVectorValue(embedding[:])
+	}
 	for kind, field := range n.counters {
 		if index < n.FirstUpload() {
 			values[field] = schema.CounterValue(n.scaleAmount(field, counters[kind], item.CreatedAtMs))

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/base/hugepages"
 	"github.com/feeddb/feeddb/internal/engine/index/livehead"
 	"github.com/feeddb/feeddb/internal/lab/workload"
@@ -30,14 +31,18 @@ type benchmarkTier struct {
 }
 
 func newBenchmarkTier(b *testing.B) *benchmarkTier {
+	return newBenchmarkTierOf(b, workload.ItemSchema(), tierItemCount)
+}
+
+func newBenchmarkTierOf(b *testing.B, definition api.Schema, itemCount int) *benchmarkTier {
 	options := Options{ShardCount: benchmarkShardCount, HasFewWriters: true, LiveHeads: livehead.NewBudget(*liveHeadMiB << 20)}
-	t := &benchmarkTier{benchmarkNode: newBenchmarkNodeWith(b, workload.ItemSchema(), options), tailCounters: map[uint32]workload.Counters{}}
+	t := &benchmarkTier{benchmarkNode: newBenchmarkNodeWith(b, definition, options), tailCounters: map[uint32]workload.Counters{}}
 	t.shards = shard.FullSet(benchmarkShardCount)
-	scores, items := make([]float64, t.ItemCount), make([]uint32, 0, tierItemCount)
+	scores, items := make([]float64, t.ItemCount), make([]uint32, 0, itemCount)
 	for item := range uint32(len(scores)) {
 		scores[item] = workload.ComputeBaseScore(t.InitialCounters(item), t.Item(item).CreatedAtMs)
 	}
-	t.bound = slices.Sorted(slices.Values(scores))[max(len(scores)-tierItemCount, 0)]
+	t.bound = slices.Sorted(slices.Values(scores))[max(len(scores)-itemCount, 0)]
 	for item, score := range scores {
 		if score > t.bound {
 			items = append(items, uint32(item))
