@@ -16,11 +16,9 @@ import (
 type similarityFlags struct {
 	overrides api.Similarity
 	numbers   string
-	flags     *pflag.FlagSet
 }
 
 func (f *similarityFlags) addFlags(flags *pflag.FlagSet) {
-	f.flags = flags
 	flags.StringVar(&f.numbers, "similar-to", "", "`vector` whose cosine with each item's is added to the score, such as '[0.1, -0.2]'")
 	flags.StringVar(&f.overrides.ToID, "similar-to-id", "", "`id` of the item whose vector is used instead")
 	flags.StringVar(&f.overrides.ToViewer, "similar-to-viewer", "", "vector `field` of the viewer that is used instead")
@@ -30,7 +28,7 @@ func (f *similarityFlags) addFlags(flags *pflag.FlagSet) {
 }
 
 func (f *similarityFlags) applyFlags(query *api.QueryRequest, getSchema schemaGetter) (err error) {
-	hasTarget, hasWeight := cmp.Or(f.numbers, f.overrides.ToID, f.overrides.ToViewer) != "", f.flags.Changed("similarity-weight")
+	hasTarget, hasWeight := cmp.Or(f.numbers, f.overrides.ToID, f.overrides.ToViewer) != "", f.overrides.Weight != 0
 	if hasTarget {
 		query.Similarity = cmp.Or(query.Similarity, &api.Similarity{})
 		query.Similarity.To, query.Similarity.ToID, query.Similarity.ToViewer = nil, f.overrides.ToID, f.overrides.ToViewer
@@ -46,7 +44,7 @@ func (f *similarityFlags) applyFlags(query *api.QueryRequest, getSchema schemaGe
 	case hasWeight && (!(weight > 0) || math.IsInf(weight, 0)):
 		return fmt.Errorf("--similarity-weight is %g; expected a positive number", weight)
 	case !hasWeight && hasTarget && similarity.Weight == 0:
-		return errors.New("--similarity-weight is missing; 10 makes a cosine of 0.1 worth twice the engagement")
+		return errors.New("--similarity-weight is missing or 0; 10 makes a cosine of 0.1 worth twice the engagement")
 	}
 	similarity.Field, similarity.Weight = cmp.Or(f.overrides.Field, similarity.Field), cmp.Or(f.overrides.Weight, similarity.Weight)
 	similarity.Exact = similarity.Exact || f.overrides.Exact
