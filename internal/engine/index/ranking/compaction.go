@@ -104,7 +104,8 @@ func (r *Ranking) claimCompaction(ratio float64) (inputs []*Segment, weight int,
 		default:
 			later = append(later, segment)
 		}
-		if lacksTerms := r.group.hasOtherFuzzyFields(segment) || (segment.LacksWords && r.NeedsWords()); lacksTerms || segment.needsRebuild() {
+		lacksTerms := r.group.hasOtherFuzzyFields(segment) || (segment.LacksWords && r.NeedsWords())
+		if lacksTerms || segment.needsRebuild() {
 			rebuildCandidates = append(rebuildCandidates, segment)
 		}
 	}

@@ -85,6 +85,9 @@ func (c *clause) estimateBuildTime() (nanoseconds int) {
 	if len(c.lists) == 1 && !c.isNegated {
 		return 0
 	}
+	for _, member := range c.members {
+		nanoseconds += member.estimateBuildTime() + len(member.postings)*postingNanoseconds
+	}
 	for index := range c.lists {
 		nanoseconds += len(c.lists[index].Postings)*postingNanoseconds + len(c.lists[index].Bitmap)/elementsPerNanosecond
 	}

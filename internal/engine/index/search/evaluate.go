@@ -76,7 +76,8 @@ func (s *searcher) evaluateRows() {
 		case score < top.threshold || math.IsInf(score, -1):
 		case s.hasBonus():
 			rows[index] = s.insertWithBonus(top, row)
-		case s.isInPage(score, row) && (row.pending == 0 || s.passesChecks(row)) && s.accepted.add(row.slot):
+		case !s.isInPage(score, row):
+		case (row.pending == 0 || s.passesChecks(row)) && s.accepted.add(row.slot):
 			rows[index] = top.insert(score, row)
 		}
 	}

@@ -132,7 +132,8 @@ func (s *searcher) searchGroups(heads *head.Cache) {
 	}
 	openedHead := s.head
 	for count, index := range s.groupOrder {
-		if s.mayOverfill && count > 0 && (count < 8 || bits.OnesCount(uint(count)) == 1) { // Each attempt reads the hits of all groups.
+		isAttemptDue := count < 8 || bits.OnesCount(uint(count)) == 1 // Each attempt reads the hits of all groups.
+		if s.mayOverfill && count > 0 && isAttemptDue {
 			s.findPageEnd()
 		}
 		s.selectGroup(&s.groups[index])

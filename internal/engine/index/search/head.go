@@ -45,11 +45,11 @@ func (s *searcher) getHeadSource() head.Source {
 // findHead sets head to the head for the search's filters and fields, or to nil.
 func (s *searcher) findHead(cache *head.Cache) {
 	s.head, s.hasLeftHead = nil, false
-	if s.hasSelectiveLists() {
+	prefersSegments := s.hasText() || s.hasSelectiveLists()
+	if prefersSegments || len(s.view.Segments) == 0 {
 		return
 	}
-	if s.hasText() || len(s.view.Segments) == 0 || len(s.sources.conditions) > maxHeadLevel || s.sources.keyCount > maxEnumeratedKeys ||
-		(s.isComposed && len(s.plan.Sources) > maxMaskedSources) || !s.defineHead() {
+	if s.hasTooManySourcesForHead() || !s.defineHead() {
 		return
 	}
 	s.headEntry = cache.FindEntry(&s.headDefinition)
@@ -63,6 +63,11 @@ func (s *searcher) findHead(cache *head.Cache) {
 		found.Base.Prefetch()
 		found.Delta.Prefetch()
 	}
+}
+
+func (s *searcher) hasTooManySourcesForHead() bool {
+	exceedsMask := s.isComposed && len(s.plan.Sources) > maxMaskedSources
+	return exceedsMask || len(s.sources.conditions) > maxHeadLevel || s.sources.keyCount > maxEnumeratedKeys
 }
 
 // defineHead sets headDefinition, and reports whether a head suits the search.

@@ -146,8 +146,7 @@ func (s *searcher) planFilters(plan *segmentPlan, filters []condition) bool {
 				return false
 			}
 		case filter.operator == query.OperatorRange:
-		case (isNegated && filter.keys.Len() > maxNegatedKeys) || plan.lookupCount+filter.keys.Len() > maxEnumeratedKeys ||
-			(filter.keys.Len() > maxHeadFilterKeys && isScanCheaper(filter.keys.Len()*lookupNanoseconds, float64(plan.rankCount))):
+		case isNegated && filter.keys.Len() > maxNegatedKeys, plan.hasTooManyKeys(filter):
 			plan.pending |= checkFilters
 		default:
 			values := s.newClause(isNegated)
@@ -158,6 +157,12 @@ func (s *searcher) planFilters(plan *segmentPlan, filters []condition) bool {
 		}
 	}
 	return true
+}
+
+// hasTooManyKeys reports whether looking up the keys of filter exceeds maxEnumeratedKeys, or costs more than testing all rows.
+func (p *segmentPlan) hasTooManyKeys(filter *condition) bool {
+	keyCount := filter.keys.Len()
+	return p.lookupCount+keyCount > maxEnumeratedKeys || (keyCount > maxHeadFilterKeys && isScanCheaper(keyCount*lookupNanoseconds, float64(p.rankCount)))
 }
 
 func isScanCheaper(nanoseconds int, candidateCount float64) bool {
@@ -288,7 +293,8 @@ func (s *searcher) queueSource(plan *segmentPlan, source *condition) bool {
 // order of hits, so that paging through a whole collection takes linear time.
 func (s *searcher) skipEarlierPages(plan *segmentPlan) {
 	hasBoosts := len(s.sources.conditions) > 0 || s.sources.catchAllBoost != 0 || s.plan.SumsBoosts
-	if isInRankOrder := s.ranking.HasConstantScores() && !hasBoosts && !s.hasBonus(); s.plan.PageAfter == nil || !isInRankOrder {
+	isInRankOrder := s.ranking.HasConstantScores() && !hasBoosts && !s.hasBonus()
+	if s.plan.PageAfter == nil || !isInRankOrder {
 		return
 	}
 	for end := plan.rankCount; plan.firstRank+maxBatchLength < end; {

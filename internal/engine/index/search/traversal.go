@@ -101,7 +101,8 @@ func (s *searcher) searchSegments() (isComplete bool) {
 // proposeRound runs tasks until there are targetCount candidates, or for maxRoundNanoseconds.
 func (s *searcher) proposeRound(targetCount int) {
 	end := s.timer.total + maxRoundNanoseconds
-	for s.proposed.count() < targetCount && s.timer.total < end && s.hasTask() && !s.isPlanInQuestion() {
+	isRoundOpen := func() bool { return s.proposed.count() < targetCount && s.timer.total < end }
+	for isRoundOpen() && s.hasTask() && !s.isPlanInQuestion() {
 		if s.runTask(); s.isReplanDue() {
 			return
 		}
@@ -298,7 +299,8 @@ func (s *searcher) selectCandidates(lowestBound float64) {
 	selected := s.proposed.take(lowestBound)
 	s.selectedCount += len(selected)
 	// The head proposes no excluded entity, and most scopes have all shards of the index.
-	if (s.head != nil && !s.hasLeftHead) || (s.exclusions.keyCount == 0 && !s.exclusions.hasMetOtherShard) {
+	isInHead, mayExclude := s.head != nil && !s.hasLeftHead, s.exclusions.keyCount > 0 || s.exclusions.hasMetOtherShard
+	if isInHead || !mayExclude {
 		s.eligible = append(s.eligible, selected...)
 		return
 	}

@@ -32,6 +32,14 @@ var testCases = []struct {
 		f.addFinalRead("a", 0o11, "v0")
 		f.addFinalRead("b", 0o11, "v0")
 	}},
+	{"a count is right", noViolation, func(f *fixture) { f.addCountedQuery(api.Count{Value: 1, Exact: true}) }},
+	{"a count is a lower bound", noViolation, func(f *fixture) { f.addCountedQuery(api.Count{AtLeast: true}) }},
+	{"a count is too low", Counts, func(f *fixture) { f.addCountedQuery(api.Count{Exact: true}) }},
+	{"a lower bound is too high", Counts, func(f *fixture) { f.addCountedQuery(api.Count{Value: 2, AtLeast: true}) }},
+	{"a small count is an estimate", Counts, func(f *fixture) { f.addCountedQuery(api.Count{Value: 1}) }},
+	{"a reason is right", noViolation, func(f *fixture) { f.addExplainedQuery(api.Omission{ID: "unwritten", Reason: api.OmittedNotFound}) }},
+	{"a reason is wrong", Omissions, func(f *fixture) { f.addExplainedQuery(api.Omission{ID: "unwritten", Reason: api.OmittedLimit}) }},
+	{"a reason is absent", Omissions, func(f *fixture) { f.addExplainedQuery() }},
 	{"the next query lacks an eventual write", noViolation, func(f *fixture) {
 		f.addCondition(history.Expectation{Healthy: fixtureRegions})
 		f.addEventualWrite(newUpdate(1))
