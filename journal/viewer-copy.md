@@ -44,6 +44,10 @@ Each of 12 planted bugs is caught, the slowest after 1,011 seeds.
 
 ## Routing
 
+If the viewer's shard does not follow the copy's lists, the read falls back to empty lists. At first it waited until the deadline if the router had a top tier, which needs no time.
+The top tier's simulation then had healthy shards missing in 6 of 80 seeds, where the tier did not prove that page either. The fallback now starts at 80% of the deadline, as for a lookup.
+A read that restarted [kept the lists](bugs/restarted-read-keeps-copied-lists.md), which no simulation showed.
+
 The first version sent all lookups of a failed node to its copy. In the routing model, with 3 nodes at 70% of capacity, that overloaded the copy's node:
 88.5% of the answers were complete with one node paused and 83.5% with one slow, against 100% without copies.
 That node now sheds lookups to another region while its calls wait 2 to 6 ms longer than the median node's, which gives 100% again. Hedges and distant regions are exempt.

@@ -158,12 +158,9 @@ func (g *Gather) lacksViewerShard() bool {
 }
 
 // advanceCopiedSearch is advanceSearch with the lists of a copy. It starts the fallback instead once the viewer's shard
-// cannot arrive or, if the fallback needs calls, once only their time is left.
+// cannot arrive, or only the time for the fallback's calls is left.
 func (g *Gather) advanceCopiedSearch(now, deadline time.Time) (wakeAt time.Time, isWaiting bool) {
-	fallbackAt := deadline
-	if g.TopTierShards.IsEmpty() && now.Before(g.Start.Add(g.Timeout-minCallTime)) {
-		fallbackAt = g.getCutoff()
-	}
+	fallbackAt := g.getCutoff()
 	if now.Before(fallbackAt) || !g.lacksViewerShard() {
 		wakeAt, isWaiting = g.advanceSearch(now, deadline)
 		if isWaiting && now.Before(fallbackAt) {

@@ -68,6 +68,9 @@ func (q *runningQuery) recordAnswer(result *routing.Result) {
 	q.countIf(result.IsFromTopTier && q.plan.HasWeightedSource(), "proven weighted answer")
 	q.countIf(!result.Missing.IsEmpty() && q.plan.HasWeightedSource(), "weighted answer with missing shards")
 	q.countIf(!result.Stale.IsEmpty() && q.plan.HasWeightedSource(), "stale weighted answer")
+	q.countIf(q.hasAskedCopy && result.IsFromTopTier, "proven answer after a copy lookup")
+	q.countIf(q.hasAskedCopy && !result.IsFromTopTier && result.Missing.IsEmpty(), "complete scatter after a copy lookup")
+	q.countIf(q.hasAskedCopy && result.IsViewerMissing, "missing viewer after a copy lookup")
 	fmt.Fprintln(q.digest, q.now.UnixNano(), result.Missing.Len(), result.Stale.Len(), result.MaxLag, result.IsFromTopTier)
 	q.template.shown = nil
 	for _, hit := range result.Hits {

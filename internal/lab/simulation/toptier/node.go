@@ -153,6 +153,9 @@ func (p *process) getCoverage(requested shard.Set, excludeStale bool) (coverage 
 
 // answerCall returns the reply to a call of q that carries lists.
 func (p *process) answerCall(q *runningQuery, call *routing.Call, lists []query.KeyList) *storageapi.QueryReply {
+	if call.IsCopyLookup {
+		return &storageapi.QueryReply{Coverage: stream.Coverage{Serving: call.Shards}, ViewerLists: q.lists}
+	}
 	reply := &storageapi.QueryReply{Coverage: p.getCoverage(call.Shards, q.gather.ExcludeStale)}
 	scope := query.Scope{
 		Shards: storageapi.SelectReadable(&reply.Coverage, q.gather.ExcludeStale),

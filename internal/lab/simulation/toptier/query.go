@@ -43,10 +43,11 @@ type runningQuery struct {
 	// releasedCounts holds each shardLog.releasedCounts of its collection at startedAt.
 	releasedCounts [shardCount]int
 
-	faultyNode  *node
-	fault       callFault
-	failedNodes map[*node]bool // Those that did not deliver all shards of a call.
-	listsNode   *node          // The last one that answered a lookup.
+	faultyNode   *node
+	fault        callFault
+	failedNodes  map[*node]bool // Those that did not deliver all shards of a call.
+	listsNode    *node          // The last one that answered a lookup.
+	hasAskedCopy bool
 	// remoteShards may have been read from another region, where the home region's writes arrive later.
 	remoteShards shard.Set
 }
@@ -55,7 +56,7 @@ func (q *runningQuery) begin() {
 	read := routing.Read{
 		Shards: shard.FullSet(shardCount), ShardCount: shardCount, Limit: q.limit, IsUniform: true, ExcludeStale: q.drawOneIn(6),
 		HasViewer: q.hasViewer, ViewerRequired: q.hasViewer && q.drawOneIn(6), ViewerShard: shard.ID(q.IntN(shardCount)),
-		Start: q.startedAt, Timeout: queryTimeout, TopTier: q,
+		Start: q.startedAt, Timeout: queryTimeout, TopTier: q, HasViewerCopy: q.hasViewerCopies,
 	}
 	q.profileKeys[fmt.Sprint(q.plan.Collection, q.plan.Profile.Name, q.plan.Profile.Version)] = true
 	read.TopTierShards = q.search.Begin(q.copy, &q.plan, read.HasViewer, read.ExcludeStale, q.now)
@@ -136,6 +137,7 @@ func (q *runningQuery) sendCall(call routing.Call) {
 	q.pendingCount++
 	q.counts[call.Purpose.String()+" call"]++
 	q.countIf(call.Purpose == routing.PurposeRefetch && q.plan.Caps.IsSet(), "refetch call with caps")
+	q.hasAskedCopy = q.hasAskedCopy || call.IsCopyLookup
 	q.countIf(call.HasMinScore, "call with a minimum score")
 	q.countIf(len(call.GroupMinScores) > 0, "call with minimum scores of groups")
 	if !n.isHome {
@@ -162,7 +164,7 @@ func (q *runningQuery) sendCall(call routing.Call) {
 			q.failedNodes[n] = true
 		}
 		q.deliverOutcome(delay, func() { q.tracker.ObserveReply(&call, reply, q.now) }, func() {
-			if call.IsLookup {
+			if call.IsLookup && !call.IsCopyLookup {
 				q.listsNode = n
 			}
 			q.gather.HandleReply(call.Index, reply, q.now)

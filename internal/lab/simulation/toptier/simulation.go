@@ -30,6 +30,8 @@ const (
 	firstWeightedSeed = 1 << 31
 	// From firstTextMatchSeed to twice that, some have a text_match.
 	firstTextMatchSeed = 1 << 29
+	// From firstViewerCopySeed to twice that, the next node of the home region has a copy of each node's viewers.
+	firstViewerCopySeed = 1 << 27
 )
 
 var startTime = time.Unix(1e9, 0)
@@ -50,8 +52,9 @@ type simulation struct {
 	now    time.Time
 	events []event // By descending time, and for one time by descending order of scheduling.
 	// timeScale stretches the workload, so that some runs reach the timeouts of rules.
-	timeScale time.Duration
-	isBatched bool
+	timeScale       time.Duration
+	isBatched       bool
+	hasViewerCopies bool
 
 	catalog   *schema.Catalog
 	shards    [shardCount]shardLog
@@ -68,6 +71,7 @@ type simulation struct {
 func Run(seed uint64) (result Result, err error) {
 	s := &simulation{generator: &generator{Rand: rand.New(rand.NewPCG(seed, 0))}, now: startTime, counts: map[string]int{}, digest: xxhash.New()}
 	s.isBatched = seed >= firstBatchedSeed
+	s.hasViewerCopies = firstViewerCopySeed <= seed && seed < 2*firstViewerCopySeed
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.reportViolation("no panic", "%v\n%s", cause, debug.Stack())
@@ -118,6 +122,9 @@ func (s *simulation) buildCluster() {
 		nodeCount = shardCount
 	}
 	s.addRegion(shardMap, homeRegion, nodeCount, homeRoundTrip)
+	for id := 0; s.hasViewerCopies && nodeCount > 1 && id < shardCount; id++ {
+		shardMap.Regions, shardMap.Shards[id].Log = []string{homeRegion}, []shardmap.NodeID{s.nodes[(id+1)%nodeCount].id}
+	}
 	s.addRegion(shardMap, "b", pickOne(g, 0, 2), pickOne[time.Duration](g, 12, 22, 75)*time.Millisecond)
 	for range pickOne(g, 1, 1, 2) {
 		// An entity takes about 200 bytes.

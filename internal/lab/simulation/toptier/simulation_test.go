@@ -70,6 +70,18 @@ func TestSeedsWithTextMatches(t *testing.T) {
 	runSeedRange(t, firstTextMatchSeed, "proven answer with a text match")
 }
 
+func TestSeedsWithViewerCopies(t *testing.T) {
+	runSeedRange(t, firstViewerCopySeed, "proven answer after a copy lookup", "complete scatter after a copy lookup", "missing viewer after a copy lookup")
+}
+
+// The viewer's shard never arrives, and the top tier does not prove the fallback.
+func TestFallbackAfterACopyLookupHasTimeForCalls(t *testing.T) {
+	t.Parallel()
+	if _, err := Run(firstViewerCopySeed + 38); err != nil {
+		t.Error(err)
+	}
+}
+
 // runSeedRange runs a fifth of the usual number of seeds, from rangeStart on, and expects each of eventKinds in one of them.
 func runSeedRange(t *testing.T, rangeStart uint64, eventKinds ...string) {
 	t.Parallel()
