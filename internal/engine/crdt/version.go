@@ -37,6 +37,14 @@ func isHidden(value []byte) bool { return len(value) >= hiddenPrefixSize && valu
 // IsHidden reports whether the element is a hidden version, which is never present.
 func (e *Element) IsHidden() bool { return isHidden(e.Value) }
 
+// FindDuplicatedAdd returns the added value if the element is the hidden version that a duplicate of an add leaves.
+func (e *Element) FindDuplicatedAdd() (value []byte, isFound bool) {
+	if !e.IsHidden() || versionFlags(e.Value[1]) != versionDuplicate {
+		return nil, false
+	}
+	return e.Value[hiddenPrefixSize:], true
+}
+
 // extractKey returns the part of an element's value that all versions of the element share.
 func extractKey(value []byte) []byte {
 	switch {

@@ -184,7 +184,7 @@ func (s *shardState) writeElements(changes []operation.Change, target *entityRef
 			if element.IsSetTombstone() { // The cache follows only single elements.
 				s.store.lists.Remove(crdt.ComputeSeededHash(target.key))
 			}
-			writes = append(writes, listcache.NewWrite(target.index.Hasher(), first.Field, target.Fields[first.Field].TTL, &element))
+			writes = append(writes, listcache.NewOrderedWrite(target.index.Hasher(), first.Field, &target.Fields[first.Field], &element))
 		}
 		rest = rest[length:]
 	}

@@ -72,9 +72,19 @@ func (b *builder) addList(added list, keys query.KeyList, changes []change) {
 			b.keys = codec.AppendUint64(b.keys, winner.key)
 		}
 		b.retainChange(winner)
+		b.absorbOverwrittenRemoves(changes, group, winner)
 	}
 	b.keys = append(b.keys, keys...)
 	b.lists[len(b.lists)-1].keyBytes = uint32(len(b.keys) - start)
+}
+
+// absorbOverwrittenRemoves keeps the removes that would win again if a duplicate lowered the stamp of winner.
+func (b *builder) absorbOverwrittenRemoves(changes []change, group []radixsort.Pair, winner *change) {
+	for _, pair := range group {
+		if loser := &changes[pair.Index]; loser != winner && loser.field == winner.field && loser.removed {
+			b.lists[len(b.lists)-1].absorbStamp(loser)
+		}
+	}
 }
 
 // findWinner returns the latest change of field among those that group selects, or nil.

@@ -231,8 +231,13 @@ func (s *stripe) applyWrites(target *entry, writes []Write) {
 		changes = append(s.changes, changes...)
 	}
 	for index := range writes {
-		if cached, _ := target.findList(writes[index].field); cached != nil && cached.admitWrite(&writes[index]) {
-			changes = append(changes, writes[index].change)
+		write := &writes[index]
+		switch cached, _ := target.findList(write.field); {
+		case cached == nil || !cached.admitWrite(write):
+		case write.isDuplicate:
+			cached.admitDuplicate(write, changes)
+		default:
+			changes = append(changes, write.change)
 		}
 	}
 	if isInPlace {

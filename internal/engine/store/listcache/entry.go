@@ -60,6 +60,8 @@ type Write struct {
 	change
 	expiry  int64
 	element *crdt.Element // Set if the write may concern a weights field.
+	// isDuplicate is set if the write may only lower the stamp of an earlier add, down to its own.
+	isDuplicate bool
 }
 
 // NewWrite returns the write of element to a set whose elements expire after ttl. It needs no Fingerprint.
@@ -67,10 +69,10 @@ func NewWrite(hasher *shard.Hasher, field schema.FieldID, ttl time.Duration, ele
 	// A hidden version may lower a stamp that only the stored set has, and a weights.List lacks the sums. So both invalidate the list.
 	if element.IsHidden() || weights.IsWrite(element.Value) {
 		copied := *element // Only this case lets it escape.
-		return Write{change{field: field}, math.MinInt64, &copied}
+		return Write{change: change{field: field}, expiry: math.MinInt64, element: &copied}
 	}
 	stamp := changeStamp{element.Stamp.Timestamp, element.Stamp.Origin}
-	return Write{change{hasher.ComputeKey(element.Value), stamp, field, element.Removed}, element.Expiry(ttl), nil}
+	return Write{change: change{hasher.ComputeKey(element.Value), stamp, field, element.Removed}, expiry: element.Expiry(ttl)}
 }
 
 // computeHeaderSize returns the offset in a block that follows its lists and changeCount changes.
