@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/base/descriptors"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 )
@@ -43,7 +44,10 @@ func (r *Request) ReleaseReader() {
 		r.reader = nil
 		c.isInHandler.Store(false)
 		c.sender.endDeferral()
-		c.transport.startGoroutine(c.runReader)
+		c.transport.startGoroutine(func() {
+			concurrency.GrowStack()
+			c.runReader()
+		})
 	}
 }
 

@@ -25,6 +25,7 @@ const (
 var errNoCapacity = errors.New("the node's memory or disk is nearly full")
 
 func (f *Follower) runPull(pull *Pull) {
+	concurrency.GrowStack()
 	err := f.pullOnce(pull)
 	if failure := f.store.Err(); failure != nil {
 		select {

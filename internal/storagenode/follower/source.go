@@ -101,6 +101,7 @@ func (s *Source) Serve(network *transport.Transport, node StorageNode) {
 		}
 		go func() {
 			defer func() { <-slots }()
+			concurrency.GrowStack()
 			pull, err := outbox.BeginPull(call.From, call.Body, func() { close(due) })
 			var body []byte
 			if err == nil {

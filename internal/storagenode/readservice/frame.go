@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
@@ -120,7 +121,10 @@ func (r *frameRun) endRun() {
 	if r.nextIndex < len(r.frame.Queries) {
 		next := new(frameRun)
 		next.begin(r.service, r.frame, r.nextIndex, maxInlineDelay)
-		go next.runQueries()
+		go func() {
+			concurrency.GrowStack()
+			next.runQueries()
+		}()
 	}
 }
 
