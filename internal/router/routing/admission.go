@@ -37,6 +37,8 @@ const (
 	// then waited for a pause, which refusals do not shorten. It still refuses those that have waited maxUsefulDelay.
 	maxShortBacklog = 25 * time.Millisecond
 	maxUsefulDelay  = 3 * api.DefaultDeadline
+	// A router is shedding load for saturationMemoryTicks after a tick in which it refused over one read in sheddingRatio.
+	sheddingRatio = 20
 )
 
 // Admission refuses the reads that would be late, or would make others late. Its exported methods are safe for concurrent use.
@@ -48,19 +50,24 @@ const (
 // The waits for nodes move a limit. The wait for this router does not: its backlog stays in the sockets for several ticks after
 // a cut, so the limit would fall to its minimum and leave the router idle. Instead a saturated router predicts each read's
 // latency by Little's law, from its wait so far and the reads in progress, and refuses it if that exceeds readTarget.
+//
+// Batches add to both without any lack of processors: a whole interval's reads are in progress when their batch is sent, and they
+// wait for each other once its replies arrive. So the targets for this router grow with the interval.
 type Admission struct {
 	// GetBusyTime, if set before the first read, returns the router's work since it last had none.
 	GetBusyTime func() time.Duration
 
 	reads, scattered concurrencyLimit
 	isDisabled       atomic.Bool
-	// Since the last tick: the answered weight, the reads that arrived, and the sum of all waits for this router.
-	answeredWeight, arrivalCount, routerWait atomic.Int64
+	// Since the last tick: the answered weight, the reads that arrived and that were refused, and the sum of all waits for this router.
+	answeredWeight, arrivalCount, refusedCount, routerWait atomic.Int64
+	batchInterval                                          atomic.Int64 // The time.Duration between batches of reads, or 0.
 	// timePerWeight is the inverse of the router's throughput, in nanoseconds, while it is saturated. Otherwise it is 0.
 	timePerWeight atomic.Int64
 	// Only endTick uses these.
 	meanAnsweredWeight                        float64
 	delayedTickCount, remainingSaturatedTicks int
+	remainingSheddingTicks                    int
 }
 
 // concurrencyLimit bounds the reads of one class that are in progress. Its fields are weights.
@@ -99,9 +106,19 @@ func (a *Admission) Admit(socketDelay time.Duration) bool {
 	// A saturated router refuses all of them: it completes a few reads so quickly that it would never clear its backlog.
 	inProgress, timePerWeight := a.reads.inProgress.Load(), a.timePerWeight.Load()
 	isExempt := inProgress < minAdmissionLimit && (timePerWeight == 0 || socketDelay <= readTarget)
-	isTimely := socketDelay+time.Duration(inProgress*timePerWeight) <= readTarget || isExempt
+	batchAllowance := min(time.Duration(a.batchInterval.Load())/2, time.Duration(inProgress*timePerWeight))
+	isTimely := socketDelay+time.Duration(inProgress*timePerWeight) <= readTarget+batchAllowance || isExempt
 	isTimely = isTimely || (socketDelay <= maxUsefulDelay && a.hasShortBacklog())
-	return (isTimely && a.reads.hasCapacity()) || a.isDisabled.Load()
+	return a.decideAdmission(isTimely && a.reads.hasCapacity())
+}
+
+// decideAdmission reports whether a read starts, and counts it otherwise.
+func (a *Admission) decideAdmission(hasCapacity bool) bool {
+	if hasCapacity || a.isDisabled.Load() {
+		return true
+	}
+	a.refusedCount.Add(1)
+	return false
 }
 
 func (a *Admission) hasShortBacklog() bool {
@@ -131,7 +148,12 @@ func (a *Admission) endRead(weight int64, isAnswered bool) {
 // endTick returns the number of answered reads, scaled to the default deadline, and
 // their wait for processors: nodeWait, plus that for the router if it is saturated.
 func (a *Admission) endTick(nodeWait time.Duration, nodeCount int) (readCount float64, wait time.Duration) {
-	routerWait, minScatterLimit := time.Duration(a.routerWait.Swap(0)/max(a.arrivalCount.Swap(0), 1)), int64(queryWeight)
+	arrivalCount, minScatterLimit := max(a.arrivalCount.Swap(0), 1), int64(queryWeight)
+	routerWait := max(time.Duration(a.routerWait.Swap(0)/arrivalCount-a.batchInterval.Load()/4), 0)
+	a.remainingSheddingTicks = max(a.remainingSheddingTicks-1, 0)
+	if a.refusedCount.Swap(0)*sheddingRatio > arrivalCount {
+		a.remainingSheddingTicks = saturationMemoryTicks
+	}
 	// A batch of replies makes reads wait for each other. That is no overload if the router has run out of work since the last one.
 	if isSaturated := a.updateSaturation(routerWait); !isSaturated || a.hasShortBacklog() {
 		routerWait, minScatterLimit = 0, minAdmissionLimit
@@ -162,6 +184,8 @@ func (a *Admission) updateSaturation(routerWait time.Duration) (isSaturated bool
 	return a.isSaturated()
 }
 
+func (a *Admission) isShedding() bool { return a.remainingSheddingTicks > 0 }
+
 func (a *Admission) isSaturated() bool { return a.remainingSaturatedTicks > 0 }
 
 // admitScatter refuses the read, or counts it as scattered, once it is known to need most shards from the nodes.
@@ -175,7 +199,7 @@ func (g *Gather) admitScatter() {
 		return
 	}
 	admission := &g.tracker.Admission
-	g.result.IsRefused = !admission.scattered.hasCapacity() && !admission.isDisabled.Load()
+	g.result.IsRefused = !admission.decideAdmission(admission.scattered.hasCapacity())
 	if !g.result.IsRefused {
 		g.scatterWeight = g.weight
 		admission.scattered.addWeight(g.weight)

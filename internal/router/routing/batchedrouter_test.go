@@ -103,3 +103,16 @@ func TestScatteredReadsReturnOnceTheRouterHasIdleTime(t *testing.T) {
 		t.Errorf("the limit is %d after the router has had idle time, expected at least %d", limit, 2*minAdmissionLimit)
 	}
 }
+
+func TestSaturatedRouterAllowsForTheReadsThatWaitForABatch(t *testing.T) {
+	for interval, expected := range map[time.Duration]bool{0: false, longBatchInterval: true} {
+		var admission Admission
+		admission.reads.limit.Store(maxAdmissionLimit)
+		admission.reads.addWeight(300 * queryWeight)
+		admission.timePerWeight.Store(int64(100 * time.Microsecond / queryWeight))
+		admission.batchInterval.Store(int64(interval))
+		if actual := admission.Admit(5 * ms); actual != expected {
+			t.Errorf("interval %v: Admit behind 30 ms of reads = %v, expected %v", interval, actual, expected)
+		}
+	}
+}

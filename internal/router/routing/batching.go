@@ -21,6 +21,8 @@ const (
 	minLongBatchCalls = 12
 	// A router that puts fewer calls into each node's batch shortens its waits while some node is often paused.
 	minBusyRouterCalls = 9
+	// Both counts are for up to usualFanOut nodes. A batch of a larger region wakes more nodes, so it is busy with fewer calls to each.
+	usualFanOut = 32
 	// The interval is at most batchIntervalPerNode for each storage node, since few nodes are cheap to wake.
 	batchIntervalPerNode = 450 * time.Microsecond
 	// A batch of over maxCallsPerNode saves little, and is a queue on every node.
@@ -43,6 +45,7 @@ type batcher struct {
 	routerCount     int           // In the home region. Each is assumed to have this router's load.
 	lastReadAt      time.Time
 	hasLongTailNode bool   // In the home region.
+	isShedding      bool   // The router has recently refused many reads, which readSpacing does not count.
 	largestPeer     *Peer  // The home node with the most shards, or nil.
 	demandingRead   Gather // Stands for all reads of a batch in chooseRoutes.
 	// Moving averages over the reads.
@@ -91,7 +94,7 @@ func (b *batcher) chooseInterval() time.Duration {
 	if b.fanOut < minBatchedFanOut || b.overlapShare < minReadOverlap || !sharesWakeups {
 		return 0
 	}
-	if interval == maxBatchInterval && minLongBatchCalls*callSpacing <= time.Duration(b.routerCount)*interval && !b.needsSlack() {
+	if interval == maxBatchInterval && minLongBatchCalls*b.getScaledCallSpacing() <= time.Duration(b.routerCount)*interval && !b.needsSlack() {
 		return longBatchInterval
 	}
 	return interval
@@ -100,7 +103,12 @@ func (b *batcher) chooseInterval() time.Duration {
 // needsSlack reports whether reads need their time for hedges more than the region needs its processors.
 // Clients leave a slow router, so only this router's own load counts here.
 func (b *batcher) needsSlack() bool {
-	return b.hasLongTailNode && minBusyRouterCalls*scaleDuration(b.readSpacing, 1/b.callShare) > maxBatchInterval
+	return b.hasLongTailNode && !b.isShedding && minBusyRouterCalls*b.getScaledCallSpacing() > maxBatchInterval
+}
+
+// getScaledCallSpacing returns the time between two calls to one node, if at most usualFanOut nodes got all calls.
+func (b *batcher) getScaledCallSpacing() time.Duration {
+	return scaleDuration(b.readSpacing, usualFanOut/float64(max(b.fanOut, usualFanOut))/b.callShare)
 }
 
 // joinBatch returns when a read that is ready now makes its calls. It does not wait if its batch would be after latest.

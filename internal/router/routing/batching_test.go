@@ -109,3 +109,11 @@ func TestOnlyBusyRegionHasLongBatches(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeRegionHasLongBatchesWithFewerCallsToEachNode(t *testing.T) {
+	for fanOut, expectedWait := range map[int]time.Duration{32: maxBatchInterval, 128: longBatchInterval} {
+		if _, longestWait := offerReads(&batcher{fanOut: fanOut, routerCount: 2}, 1, 2000, 300, 16*ms, true); longestWait.Round(ms) != expectedWait {
+			t.Errorf("%d nodes: the longest wait is %v, expected %v", fanOut, longestWait, expectedWait)
+		}
+	}
+}

@@ -136,7 +136,7 @@ func (t *Tracker) chooseRoutes(now time.Time) (routes []Route, routed shard.Set)
 	for _, peer := range t.regions[0].peers {
 		peer = peer.rotateCopy(copyRandom)
 		offered := s.getOfferedShards(peer, tierPreferred)
-		if offered == nil || !peer.suitsFrames(now) {
+		if offered == nil || !t.suitsFrames(peer, now) {
 			continue
 		}
 		if shards := offered.Subtract(routed); !shards.IsEmpty() {
@@ -147,8 +147,12 @@ func (t *Tracker) chooseRoutes(now time.Time) (routes []Route, routed shard.Set)
 	return routes, routed
 }
 
-// suitsFrames reports whether the calls to the peer can share one lane, and need no hedge before Delegation.ResumeAt.
-func (p *Peer) suitsFrames(now time.Time) bool { return !p.isLossy(now) && !p.history.hasLongTail }
+// suitsFrames reports whether the calls to peer can share one lane, and need no hedge before Delegation.ResumeAt.
+// In a busy region a long tail is usually a full core, and single calls would cost that core twice as much as frames.
+func (t *Tracker) suitsFrames(peer *Peer, now time.Time) bool {
+	needsEarlyHedges := peer.history.hasLongTail && t.batcher.needsSlack()
+	return !peer.isLossy(now) && !needsEarlyHedges
+}
 
 // recordFrame counts each call of the frame, as if its read had sent it.
 func (t *Tracker) recordFrame(route *Route, now time.Time) {

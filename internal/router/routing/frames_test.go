@@ -95,3 +95,26 @@ func TestReadsCallForTheShardsThatHaveNoRoute(t *testing.T) {
 		t.Errorf("%v; %d calls were delegated, expected most, and complete and current answers", result, result.delegatedCalls)
 	}
 }
+
+func TestOnlyALightlyLoadedRouterLeavesANodeWithALongTailOutOfItsFrames(t *testing.T) {
+	for _, testCase := range []struct {
+		callSpacing          time.Duration
+		isShedding, expected bool
+	}{{3 * ms, false, false}, {3 * ms, true, true}, {ms / 2, false, true}} {
+		tracker := Tracker{batcher: batcher{fanOut: 32, callShare: 1, readSpacing: testCase.callSpacing, isShedding: testCase.isShedding, hasLongTailNode: true}}
+		if actual := tracker.suitsFrames(&Peer{history: delayHistory{hasLongTail: true}}, time.Unix(1e9, 0)); actual != testCase.expected {
+			t.Errorf("%+v: suitsFrames = %v", testCase, actual)
+		}
+	}
+}
+
+func TestRepliesOutOfOrderShowPacketLossOnlyIfTheNodeKeepsUp(t *testing.T) {
+	for delay, expected := range map[time.Duration]bool{ms: true, 2 * minStallTime: false} {
+		start := time.Unix(1e9, 0)
+		peer := Peer{newestAnswered: start.Add(longBatchInterval), newestDelay: delay, laneSet: laneSet{lanes: []lane{{sentCount: minStalledCalls, waitingSince: start}}}}
+		now := peer.newestAnswered.Add(delay)
+		if peer.findLane(now, -1, minLaneTimeout); peer.isLossy(now) != expected {
+			t.Errorf("the later call waited %v: isLossy = %v, expected %v", delay, !expected, expected)
+		}
+	}
+}

@@ -79,6 +79,7 @@ func (p *Peer) findLane(now time.Time, avoidedLane int, timeout time.Duration) i
 			if silentCount == maxSilentLanes && !p.isLossy(now) {
 				return index
 			}
+		case p.newestDelay > minStallTime: // A node that is behind reads its connections in any order.
 		case p.newestAnswered.Sub(selectLater(lane.waitingSince, p.stallEnd)) > minStallTime:
 			p.countStall(lane, now)
 		}

@@ -255,7 +255,9 @@ func (t *Tracker) adjustLimits(elapsed time.Duration) {
 	t.writeHedging.endTick()
 	t.timerDelay.recordTick()
 	t.Admission.isDisabled.Store(t.policy.NoAdmission)
+	t.Admission.batchInterval.Store(int64(t.batcher.chooseInterval()))
 	readCount, delay := t.Admission.endTick(t.nodeWait.getLoad(), t.batcher.fanOut)
+	t.batcher.isShedding = t.Admission.isShedding()
 	if t.policy.NoAdmission {
 		readCount = 0
 	}
