@@ -112,7 +112,7 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 	storage, err := storagenode.Open(storagenode.Options{
 		Self: self, Directory: n.config.DataDirectory, FS: n.faults.WrapFS(wal.WithAsyncWrites(vfs.Default)),
 		Transport: n.transport, Loop: n.storageLoop, Meta: cache, StoreOptions: storeOptions, BeforeWriteReply: holdReply, CheckViewerCopy: outbox.CheckViewerCopy,
-		ReadMemory: n.readMemory, DiskLimitBytes: n.config.DiskLimitMiB << 20,
+		UseIdleTime: n.viewerCopy.UseIdleTime, ReadMemory: n.readMemory, DiskLimitBytes: n.config.DiskLimitMiB << 20,
 		RetryWindow: n.config.RetryWindow, Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
 	})
 	if err == nil {

@@ -35,6 +35,7 @@ func (n *Node) tick() (skippedCount int) {
 	if err := n.store.Err(); err != nil {
 		n.fail(err)
 	}
+	hadQueries := n.throttle.queryCount.Load() > 0
 	n.update(func(now time.Duration) {
 		n.updateCopyLimit()
 		n.machine.SetBlockedPeers(n.capacity.listBlockedNodes())
@@ -46,6 +47,7 @@ func (n *Node) tick() (skippedCount int) {
 		skippedCount = n.machine.SkipIdleTicks()
 		n.isSkippingTicks = skippedCount > 0
 	})
+	n.useIdleTime(hadQueries, skippedCount)
 	return skippedCount
 }
 

@@ -75,10 +75,12 @@ type Options struct {
 	// CheckViewerCopy, if set, reports whether the region's viewer copy has what was applied to collections by appliedAt.
 	// A zero appliedAt stands for a write that may have entered the store in a snapshot. It must not block.
 	CheckViewerCopy func(collections schema.CollectionSet, appliedAt time.Time) storageapi.ViewerCopyState
-	FS              vfs.FS
-	Now             func() time.Time // The wall clock.
-	Logger          *slog.Logger
-	Registry        prometheus.Registerer
+	// UseIdleTime, if set, is store.Store.UseIdleTime for the other stores of the process.
+	UseIdleTime func(time.Duration)
+	FS          vfs.FS
+	Now         func() time.Time // The wall clock.
+	Logger      *slog.Logger
+	Registry    prometheus.Registerer
 }
 
 // Node is the set of replicas of one storage node. It is safe for concurrent use.
@@ -91,6 +93,7 @@ type Node struct {
 	throttle  *mergeThrottle
 	uploads   uploads
 	capacity  capacity
+	idleness  idleDetector
 	catchUp   catchUpSpace
 	freshness atomic.Pointer[replication.Freshness]
 	// clockAtStart is the cluster's time at the start of uptime. It is nil before the first tick.

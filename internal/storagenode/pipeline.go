@@ -102,6 +102,9 @@ func (l *pipeline) finishBatch(batch *replication.Batch) {
 		n.fail(err)
 		return
 	}
+	if len(batch.Runs) > 0 {
+		n.idleness.hasApplied.Store(true)
+	}
 	if l.id == replication.PipelineLive {
 		n.metrics.applySeconds.Observe(time.Since(startedAt).Seconds())
 	}

@@ -29,6 +29,8 @@ type Throttle struct {
 	MaxChargedTime time.Duration
 	// UsesIdleTime omits the pause unless other work needs the processor.
 	UsesIdleTime bool
+	// ContendedPause is added to the pause after a slice if other work needs the processor.
+	ContendedPause time.Duration
 
 	idleShare       atomic.Uint64 // The bits of 1 - share.
 	suspensionCount atomic.Int32
@@ -93,16 +95,25 @@ func (t *Throttle) EndSlice(slice *Slice) {
 	if busyTime < t.SliceTime {
 		return
 	}
-	if !t.UsesIdleTime || MeasureYield() >= minContendedYield {
-		slice.owedPause += t.ComputePause(busyTime)
-	}
+	measuresContention := t.UsesIdleTime || t.ContendedPause > 0
+	slice.owedPause += t.choosePause(busyTime, measuresContention && MeasureYield() >= minContendedYield)
 	if slice.owedPause >= minPause {
 		time.Sleep(slice.owedPause)
 		slice.owedPause = 0
-	} else if !t.UsesIdleTime {
+	} else if !measuresContention {
 		Yield()
 	}
 	slice.Restart()
+}
+
+func (t *Throttle) choosePause(busyTime time.Duration, isContended bool) time.Duration {
+	switch {
+	case isContended && !t.isSuspended():
+		return t.ComputePause(busyTime) + t.ContendedPause
+	case t.UsesIdleTime:
+		return 0
+	}
+	return t.ComputePause(busyTime)
 }
 
 // MeasureYield calls Yield, and returns how long other work kept the processor.

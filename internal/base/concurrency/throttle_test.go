@@ -42,3 +42,19 @@ func TestThrottlePausesAfterEachSlice(t *testing.T) {
 		}
 	})
 }
+
+func TestThrottlePausesLongerOnABusyProcessor(t *testing.T) {
+	const sliceTime, pause, contendedPause = time.Millisecond, 3 * time.Millisecond, 10 * time.Millisecond
+	throttle := NewThrottle(sliceTime, pause)
+	throttle.ContendedPause = contendedPause
+	expectPause := func(isContended bool, expected time.Duration) {
+		t.Helper()
+		if actual := throttle.choosePause(sliceTime, isContended); actual != expected {
+			t.Errorf("isContended %v: pause = %v, expected %v", isContended, actual, expected)
+		}
+	}
+	expectPause(false, pause)
+	expectPause(true, pause+contendedPause)
+	defer throttle.Suspend()()
+	expectPause(true, 0)
+}

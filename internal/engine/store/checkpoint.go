@@ -83,6 +83,11 @@ func (s *Store) getFullBufferSize() int64 {
 	return s.options.WriteBufferBytes - min(s.postponement.getMergedBytes(time.Now())/2, s.options.WriteBufferBytes/2)
 }
 
+// getIdleBufferSize returns the size from which an idle store saves its write buffer.
+func (s *Store) getIdleBufferSize() int64 { return s.options.WriteBufferBytes / 32 }
+
+func (s *Store) checkpointIfLarge() error { return s.checkpointIfLarger(s.getIdleBufferSize()) }
+
 func (s *Store) checkpointIfFull() error { return s.checkpointIfLarger(s.getFullBufferSize()) }
 
 func (s *Store) checkpointIfLarger(limitBytes int64) error {

@@ -148,15 +148,15 @@ type Store struct {
 	bufferedBytes   atomic.Int64    // Of the active and frozen changes of all shards.
 	stagingCount    atomic.Uint64
 
-	failure           atomic.Pointer[error]
-	activeCallCount   atomic.Int64
-	checkpointSignal  chan struct{}
-	sweepSignal       chan struct{}
-	backgroundContext context.Context
-	stopBackground    context.CancelFunc
-	background        sync.WaitGroup
-	shutdown          shutdown
-	closeOnce         sync.Once
+	failure                      atomic.Pointer[error]
+	activeCallCount              atomic.Int64
+	checkpointSignal, idleSignal chan struct{}
+	sweepSignal                  chan struct{}
+	backgroundContext            context.Context
+	stopBackground               context.CancelFunc
+	background                   sync.WaitGroup
+	shutdown                     shutdown
+	closeOnce                    sync.Once
 }
 
 // Open opens or creates the store in options.Directory, and loads or rebuilds the indexes.
@@ -177,6 +177,7 @@ func Open(options Options) (*Store, error) {
 		setSizes:         newSetSizes(),
 		shutdown:         shutdown{abandoned: make(chan struct{})},
 		checkpointSignal: make(chan struct{}, 1),
+		idleSignal:       make(chan struct{}, 1),
 		sweepSignal:      make(chan struct{}, 1),
 	}
 	s.savedIndexes.store = s
@@ -195,6 +196,7 @@ func Open(options Options) (*Store, error) {
 		s.background.Go(s.verifyStoredEntities)
 	}
 	s.background.Go(func() { s.runOnSignal(s.checkpointSignal, "checkpoint", s.checkpointIfFull) })
+	s.background.Go(func() { s.runOnSignal(s.idleSignal, "checkpoint", s.checkpointIfLarge) })
 	s.background.Go(func() { s.runOnSignal(s.sweepSignal, "sweep", s.sweepShards) })
 	s.background.Go(s.runErasures)
 	if !options.isSavedByTest {

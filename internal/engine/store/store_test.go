@@ -302,3 +302,13 @@ func TestOnlyAnEditThatMayLoseReadsTheDisk(t *testing.T) {
 	h.runCheckpoint()
 	assertion.RequireNoError(t, errors.Join(h.reopenStore(h.cloneDisk()), h.compareStore()))
 }
+
+func TestIdleStoreSavesALargeWriteBuffer(t *testing.T) {
+	h := newHarness(t, 1, Options{WriteBufferBytes: 1 << 20})
+	for h.store.bufferedBytes.Load() <= h.store.getIdleBufferSize() {
+		h.applyRandomEntries(100)
+	}
+	h.store.UseIdleTime(time.Second)
+	assertion.WaitUntil(t, time.Minute, "the store has taken a checkpoint", func() bool { return h.store.metrics.checkpointCount.Load() > 0 })
+	assertion.RequireNoError(t, h.compareStore())
+}

@@ -14,9 +14,20 @@ const (
 )
 
 // newTableThrottle limits a checkpoint or a compaction to about a fifth of a core. At full speed either takes
-// a whole core for seconds, which a busy node lacks, and its writes delay the log's fsyncs.
+// a whole core for seconds, which a busy node lacks, and its writes delay the log's fsyncs. Even a fifth
+// overloads a core that is 80% busy, so there the share falls to about a thirtieth.
 func newTableThrottle() *concurrency.Throttle {
-	return concurrency.NewThrottle(300*time.Microsecond, time.Millisecond)
+	throttle := concurrency.NewThrottle(300*time.Microsecond, time.Millisecond)
+	throttle.ContendedPause = 10 * time.Millisecond
+	return throttle
+}
+
+// UseIdleTime saves a large write buffer before its time, and lets checkpoints and compactions run at full speed for duration.
+func (s *Store) UseIdleTime(duration time.Duration) {
+	s.throttle.SuspendFor(duration)
+	if s.bufferedBytes.Load() > s.getIdleBufferSize() {
+		concurrency.TrySend(s.idleSignal)
+	}
 }
 
 // postponedThrottle slows a postponed compaction to about 1 MB/s.

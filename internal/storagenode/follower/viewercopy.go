@@ -65,6 +65,13 @@ func StartViewerCopy(options Options, hasCapacity func() bool, registry promethe
 	return c
 }
 
+// UseIdleTime is that of the copy's store, if it has one.
+func (c *ViewerCopy) UseIdleTime(duration time.Duration) {
+	if follower := c.current.Load(); follower != nil {
+		follower.store.UseIdleTime(duration)
+	}
+}
+
 func (c *ViewerCopy) run(ctx context.Context) {
 	for waitForSignal(ctx, c.stateSignal) {
 		if err := c.followSelection(ctx); err != nil {
