@@ -43,7 +43,7 @@ func (s *Store) finishPendingDrop() error {
 		return nil
 	}
 	known := s.collections.Load()
-	s.savedIndexes.discardOrWarn()
+	s.savedIndexes.discardOrWarn("a collection was deleted")
 	for _, retired := range s.retireIndexes(known) {
 		if err := retired.Close(); err != nil {
 			return err

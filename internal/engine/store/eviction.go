@@ -190,7 +190,7 @@ func (s *shardState) undoEvictions(known *collections, target collection, cutoff
 	defer s.store.throttle.Suspend()()
 	s.store.checkpointMutex.Lock()
 	defer s.store.checkpointMutex.Unlock()
-	s.store.savedIndexes.discardOrWarn()
+	s.store.savedIndexes.discardOrWarn("they may lack entities that are no longer evicted")
 	if err := s.store.checkpointShards([]*shardState{s}); err != nil {
 		return err
 	}

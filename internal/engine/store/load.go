@@ -27,7 +27,10 @@ func (s *Store) loadState() error {
 	}
 	isLoaded, err := s.savedIndexes.load()
 	if err == nil && !isLoaded {
-		err = s.rebuildIndexes()
+		start := time.Now()
+		if err = s.rebuildIndexes(); err == nil && s.CountEntities() >= s.options.minSavedEntities {
+			s.options.Logger.Info("rebuilt the indexes, because no usable saved ones were found", "entities", s.CountEntities(), "duration", time.Since(start))
+		}
 	}
 	if err != nil {
 		return err

@@ -42,7 +42,7 @@ func (x *savedIndexes) writeDelta(frozen []*frozenChanges) {
 		return
 	}
 	if slices.ContainsFunc(frozen, func(f *frozenChanges) bool { return f.metadata.evictedAsOf < s.shards[f.shard].saved.evictedAsOf }) {
-		x.discardOrWarn() // The indexes may lack entities that are no longer evicted.
+		x.discardOrWarn("they may lack entities that are no longer evicted")
 		return
 	}
 	manifest := &deltaManifest{savedHeader: newSavedHeader(current.id), Number: current.getNextDelta(), Cost: deltaFileCost}
@@ -58,7 +58,7 @@ func (x *savedIndexes) writeDelta(frozen []*frozenChanges) {
 	}
 	if err != nil {
 		s.options.Logger.Warn("the indexes are not saved, so a restart would rebuild them", "reason", err)
-		x.discardOrWarn()
+		x.discardOrWarn("writing a delta has failed")
 		return
 	}
 	current.deltas = append(current.deltas, deltaUsage{sizeBytes, manifest.Cost})

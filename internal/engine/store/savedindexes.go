@@ -139,8 +139,11 @@ func (x *savedIndexes) maintain() error {
 	if current := x.series.Load(); current != nil {
 		_, cost := current.sumUsage()
 		isDue = cost > max(entityCount/imageCostDivisor, minCount/2) || !current.hasImageOf(x.store.Catalog())
-		if isUseless := cost > entityCount || entityCount < minCount/2; isUseless || x.crowdsOutData() {
-			err = x.discard()
+		switch {
+		case cost > entityCount || entityCount < minCount/2:
+			err = x.discard(slog.LevelInfo, "loading them would take about as long as a rebuild")
+		case x.crowdsOutData():
+			err = x.discard(slog.LevelWarn, "the data needs their disk space")
 		}
 	}
 	x.store.checkpointMutex.Unlock()
@@ -170,7 +173,7 @@ func (x *savedIndexes) replaceImage() error {
 	x.store.options.Logger.Log(x.store.backgroundContext, level, "the indexes are not saved, so a restart would rebuild them", "reason", err)
 	x.store.checkpointMutex.Lock()
 	defer x.store.checkpointMutex.Unlock()
-	return x.discard()
+	return x.discard(level, "saving them has failed")
 }
 
 // erasePurges returns once the files have nothing of the purges that passes have saved.
@@ -194,18 +197,20 @@ func (x *savedIndexes) erasePurges(passes []erasurePass) error {
 }
 
 // discard removes the files, and ends a running save. The caller holds checkpointMutex.
-func (x *savedIndexes) discard() error {
+func (x *savedIndexes) discard(level slog.Level, reason string) error {
 	x.postponeSave(0)
 	if x.series.Swap(nil) == nil {
 		return nil
 	}
-	x.sizeBytes.Store(0)
+	if sizeBytes := x.sizeBytes.Swap(0); sizeBytes > 0 {
+		x.store.options.Logger.Log(x.store.backgroundContext, level, "deleted the saved indexes; a restart before the next save would rebuild them", "reason", reason, "size_bytes", sizeBytes)
+	}
 	return x.removeFiles(nil)
 }
 
 // discardOrWarn is discard for a caller that must go on. No start uses what it leaves, and the next erasure removes that.
-func (x *savedIndexes) discardOrWarn() {
-	if err := x.discard(); err != nil {
+func (x *savedIndexes) discardOrWarn(reason string) {
+	if err := x.discard(slog.LevelInfo, reason); err != nil {
 		x.store.options.Logger.Warn("removing the saved indexes failed", "error", err)
 	}
 }
@@ -253,7 +258,7 @@ func (x *savedIndexes) beginImage() (*series, *imageManifest, error) {
 	case headroom+usedBytes < neededBytes:
 		return nil, nil, fmt.Errorf("%w: %d bytes, expected %d", errLacksDiskSpace, headroom+usedBytes, neededBytes)
 	case headroom < neededBytes+usedBytes/headroomDivisor: // The disk has room for only one image.
-		if err := x.discard(); err != nil {
+		if err := x.discard(slog.LevelWarn, "the disk has room for only one image"); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -399,8 +401,12 @@ func TestSavedIndexesAreErasedWithTheirContent(t *testing.T) {
 }
 
 func TestSavedIndexesCountAsDiskSpaceAndGiveWay(t *testing.T) {
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	assertion.RequireNoError(t, err)
+	t.Cleanup(func() { logFile.Close() })
+	logger := slog.New(slog.NewTextHandler(logFile, nil))
 	var headroom atomic.Int64
-	h := newHarness(t, 1, Options{minSavedEntities: 1, GetDiskHeadroom: headroom.Load})
+	h := newHarness(t, 1, Options{minSavedEntities: 1, GetDiskHeadroom: headroom.Load, Logger: logger})
 	h.applyRandomEntries(300)
 	h.runCheckpoint()
 	maintainAndMeasure := func(headroomBytes int64) (sizeBytes int64) {
@@ -425,6 +431,13 @@ func TestSavedIndexesCountAsDiskSpaceAndGiveWay(t *testing.T) {
 	}
 	if maintainAndMeasure(sizeBytes/100) != 0 || len(readSavedFiles(t, h.options.FS)) > 0 {
 		t.Error("the saved indexes stay on a disk that is nearly at its limit")
+	}
+	h.reopenAndCompare(h.options.FS.(*vfs.MemFS))
+	logged, err := os.ReadFile(logFile.Name())
+	for _, expected := range []string{"the data needs their disk space", "rebuilt the indexes"} {
+		if err != nil || !bytes.Contains(logged, []byte(expected)) {
+			t.Errorf("the log is %q with error %v, expected %q in it", logged, err, expected)
+		}
 	}
 }
 

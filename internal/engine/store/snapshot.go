@@ -204,7 +204,7 @@ func (s *Store) replaceShard(state *shardState, tables *tableWriter) error {
 	if err := s.saveCatalog(); err != nil {
 		return err
 	}
-	s.savedIndexes.discardOrWarn()
+	s.savedIndexes.discardOrWarn("a shard was installed or dropped")
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if err := s.ingestTables(tables); err != nil {
