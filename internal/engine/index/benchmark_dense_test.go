@@ -7,10 +7,13 @@ import (
 	"math"
 	"runtime/pprof"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/lab/workload"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"golang.org/x/sys/unix"
@@ -22,6 +25,7 @@ var (
 	scrolledPageCount = flag.Int("pages", 4, "pages of a scroll, of which each For You query of BenchmarkDense asks for one")
 	denseQueryCount   = flag.Int("queries", 1000, "distinct queries of each case of BenchmarkDense")
 	warmupTime        = flag.Duration("warmup", time.Second, "time for which BenchmarkDense runs each case before it measures")
+	isSearched        = flag.Bool("searched", false, "search the node of BenchmarkDense while it is filled, which decides the size of its pages")
 	hasRate           = flag.Bool("rate", true, "give the node of BenchmarkDense the rate profile, which its For You pages need")
 )
 
@@ -221,6 +225,19 @@ func (n *benchmarkNode) applyPeakWrites(b *testing.B, seconds int) {
 		writeCount, writeTime/time.Duration(writeCount), backgroundTime/time.Duration(writeCount), longestWrite, longestSearch)
 }
 
+// searchPeriodically looks up an id ten times a second until stop is called.
+func (n *benchmarkNode) searchPeriodically() (stop func()) {
+	ctx, cancel := context.WithCancel(n.Context())
+	plan := &query.Plan{Profile: *n.collection.FindProfile("hot"), HasIDs: true}
+	var searches sync.WaitGroup
+	searches.Go(func() {
+		for concurrency.Sleep(ctx, 100*time.Millisecond) {
+			assertion.RequireNoError(n, n.index.Search(plan, n.newScope(1), new(query.Hits)))
+		}
+	})
+	return func() { cancel(); searches.Wait() }
+}
+
 func newDenseNode(b *testing.B) *benchmarkNode {
 	definition := workload.ItemSchema()
 	if *hasRate {
@@ -229,6 +246,9 @@ func newDenseNode(b *testing.B) *benchmarkNode {
 	node, start := newBenchmarkNode(b, definition), time.Now()
 	if !*loadsLive {
 		node.index.BeginLoad()
+	}
+	if *isSearched {
+		defer node.searchPeriodically()()
 	}
 	node.putItems(uint32(node.ItemCount))
 	putTime, cpuStart := time.Since(start), readCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID)
