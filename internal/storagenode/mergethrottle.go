@@ -18,9 +18,10 @@ const (
 	// the merge goes from targetIntervals (10 s) to twice that. The promise is 30 s.
 	maxQueryDelay   = 25 * time.Millisecond
 	targetIntervals = 100
-	// A merge has one worker for each entriesPerWorker of its backlog, which are about 6 s of work on packs, because each
-	// further thread delays queries on a busy machine. Costlier entries get as many as end it within lateIntervals (20 s).
+	// No worker gets over entriesPerWorker of the backlog, which are about 6 s of work on packs, and one alone gets at most maxSerialEntries.
+	// Each further thread delays queries on a busy machine. Costlier entries get as many as end the merge within lateIntervals (20 s).
 	entriesPerWorker = 12_000_000
+	maxSerialEntries = 1_000_000
 	lateIntervals    = 200
 	// usualShareWeight is the weight of one interval without a merge in the usual share.
 	usualShareWeight = 0.05
@@ -98,7 +99,11 @@ func (m *mergeProgress) updateWorkerCount(hasQueries bool) int {
 	if !hasQueries {
 		return maxApplyWorkers
 	}
-	return int(min(max(m.peakBacklog/entriesPerWorker, 1)*(1+m.lateFactor), maxApplyWorkers))
+	workerCount := uint64(1)
+	if m.peakBacklog > maxSerialEntries {
+		workerCount = max((m.peakBacklog+entriesPerWorker-1)/entriesPerWorker, 2)
+	}
+	return int(min(workerCount*(1+m.lateFactor), maxApplyWorkers))
 }
 
 // getWorkerCount returns the number of goroutines that should merge.
