@@ -22,6 +22,7 @@ func TestLoadPausesOnlyWhileWritesWaitForTheCopy(t *testing.T) {
 			}
 			updates := make(updateChannel, 1)
 			p.now = p.now.Add(applyTime)
+			polledAt := p.now
 			for p.publisher.HandlePoll(p.follower.AppendPoll(nil, p.now), updates, p.now); len(updates) == 0; p.publisher.Advance(p.now) {
 				p.now = p.now.Add(time.Millisecond)
 			}
@@ -33,6 +34,9 @@ func TestLoadPausesOnlyWhileWritesWaitForTheCopy(t *testing.T) {
 			}
 			if isStep && followsStep {
 				consecutiveCount++
+				if delay := p.now.Sub(polledAt); delay >= applyTime {
+					t.Errorf("hasWrites %t: a step follows its poll after %v, expected under %v", hasWrites, delay, applyTime)
+				}
 			}
 			followsStep = isStep
 		}
