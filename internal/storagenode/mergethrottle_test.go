@@ -70,8 +70,8 @@ func TestLongerMergesGetMoreWorkersAndThenDelayQueries(t *testing.T) {
 		workerCount        int
 		minDelay, maxDelay time.Duration
 	}{
-		{50, 1e6, 1, 0, 0}, {90, 40e6, 3, 0, 0}, {150, 20e6, 1, 10 * time.Millisecond, 12 * time.Millisecond},
-		{1100, 5e6, 6, 22 * time.Millisecond, 22 * time.Millisecond}, {300, 20e6, 2, 22 * time.Millisecond, 22 * time.Millisecond},
+		{50, 1e6, 1, 0, 0}, {50, 2e6, 2, 0, 0}, {90, 40e6, 4, 0, 0}, {150, 20e6, 2, 10 * time.Millisecond, 12 * time.Millisecond},
+		{1100, 1e6, 6, 22 * time.Millisecond, 22 * time.Millisecond}, {300, 20e6, 4, 22 * time.Millisecond, 22 * time.Millisecond},
 	} {
 		throttle := newMergeThrottle()
 		for tick := range uint64(40) {
