@@ -12,7 +12,7 @@ import (
 // tierVectorCount is the number of items with embeddings in a router's top tier of the default size.
 const tierVectorCount = 140_000
 
-// BenchmarkPersonalisedTier measures the search of a top tier for a personalised page, and the share of the pages for which that is enough.
+// BenchmarkPersonalisedTier measures the search of a top tier for a personalised page, and what it expects to lose without the other items.
 func BenchmarkPersonalisedTier(b *testing.B) {
 	tier := newBenchmarkTierOf(b, (&workload.Workload{Config: workload.Config{ExtraFields: workload.EmbeddingField}}).BuildItemSchema(), tierVectorCount)
 	for _, weight := range []float64{0, workload.SimilarityWeight} {
@@ -22,6 +22,7 @@ func BenchmarkPersonalisedTier(b *testing.B) {
 			if weight > 0 {
 				page.plan.Similarity = query.Similarity{Field: tier.findField("embedding"), Dimensions: len(taste), Weight: weight, Target: newVectorValue(taste[:]).Bytes()}
 			}
+			page.scope.TailBound, page.scope.HasTailBound = tier.bound, true
 			return page
 		}, 1000)
 		for _, opCount := range []int{0, 30} { // Each of six routers sees all writes.
@@ -33,7 +34,7 @@ func BenchmarkPersonalisedTier(b *testing.B) {
 // benchmarkPages applies opCount ops of the whole cluster before each page.
 func (t *benchmarkTier) benchmarkPages(b *testing.B, pages []*nodeQuery, opCount int) {
 	var meter queryMeter
-	random, provenCount, acceptedCount := t.NewRandom(2), 0, 0
+	random, provenCount, estimatedCount, lossSum := t.NewRandom(2), 0, 0, 0.0
 	runPage := func() {
 		t.applyWrites(t.drawChanges(&random, opCount, t.Epoch.Add(time.Duration(meter.count)*300*time.Microsecond)))
 		meter.runQuery(t.benchmarkNode, pages[meter.count%len(pages)])
@@ -42,20 +43,21 @@ func (t *benchmarkTier) benchmarkPages(b *testing.B, pages []*nodeQuery, opCount
 		if margin > 0 && !meter.hits.IsApproximate {
 			provenCount++
 		}
-		if margin+meter.hits.UnlikelyBonus > 0 {
-			acceptedCount++
+		if loss := meter.hits.Tail.Loss; loss <= 1 {
+			estimatedCount, lossSum = estimatedCount+1, lossSum+loss
 		}
 	}
 	for start := time.Now(); time.Since(start) < 3*time.Second; { // Heads and inverted files are built meanwhile.
 		runPage()
 	}
-	meter, provenCount, acceptedCount = queryMeter{}, 0, 0
+	meter, provenCount, estimatedCount, lossSum = queryMeter{}, 0, 0, 0
 	for b.Loop() {
 		runPage()
 	}
 	meter.report(b, "")
 	b.ReportMetric(float64(provenCount)/float64(meter.count), "proven")
-	b.ReportMetric(float64(acceptedCount)/float64(meter.count), "accepted")
+	b.ReportMetric(float64(estimatedCount)/float64(meter.count), "estimated")
+	b.ReportMetric(lossSum/float64(max(estimatedCount, 1)), "tail-loss")
 	b.ReportMetric(t.measurePageRecall(pages[:100]), "recall")
 }
 

@@ -199,7 +199,7 @@ func TestLiveHeadsKnowEveryFieldOfAQuery(t *testing.T) {
 		reflect.TypeFor[query.Plan]():      "[Collection ClearedVersion ViewerClearedVersion Profile Sources Filters Text TextMatch IDs HasIDs ExcludedIDs ExcludedLists PageAfter IncludesDeleted Fields SumsBoosts Caps DecayTime Projection Draw Counting Diagnosis Similarity]",
 		reflect.TypeFor[query.Source]():    "[Condition Boost Text Name Group RerankGroup]",
 		reflect.TypeFor[query.Condition](): "[Operator Field Keys FromViewer IsWeighted ViewerList Minimum Maximum Alternatives]",
-		reflect.TypeFor[query.Scope]():     "[Shards Limit MinScore HasMinScore GroupMinScores ViewerLists MaxBytes Deadline Yield ReserveBytes]",
+		reflect.TypeFor[query.Scope]():     "[Shards Limit MinScore HasMinScore GroupMinScores ViewerLists TailBound HasTailBound MaxBytes Deadline Yield ReserveBytes]",
 	} {
 		var names []string
 		for field := range value.Fields() {

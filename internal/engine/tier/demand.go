@@ -117,6 +117,8 @@ func (s *Search) RecordOutcome(isProven bool, now time.Time) {
 	s.proofRate.recordOutcome(isProven, s.yieldCount)
 	if !isProven {
 		s.recordMisses(now)
+	} else if s.shouldGrowForEstimate() {
+		s.copy.recordGeneralMiss(s.plan, now)
 	}
 }
 
@@ -168,7 +170,7 @@ func (s *Search) recordKeyMisses(base query.Plan, conditions []*query.Condition,
 	}
 }
 
-func (c *Copy) recordFirstUse(plan *query.Plan, now time.Time) {
+func (c *Copy) recordGeneralMiss(plan *query.Plan, now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.recordMiss(&query.Plan{Collection: plan.Collection, Profile: plan.Profile}, now)

@@ -15,7 +15,7 @@ func TestSearchThatRepeatsEveryFewSecondsEarnsARule(t *testing.T) {
 	defer c.Close()
 	c.SetCatalog(&schema.Catalog{Version: 1, Collections: []*schema.Collection{{Name: "videos"}}})
 	for range minMissCount {
-		c.recordFirstUse(new(query.Plan), now)
+		c.recordGeneralMiss(new(query.Plan), now)
 	}
 	for round := range minMissCount {
 		for other := range otherSearchCount {

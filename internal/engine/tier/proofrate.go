@@ -21,7 +21,10 @@ const (
 )
 
 // proofRate tracks how often the copy fails to prove the pages of one shape of query. Concurrent updates may be lost.
-type proofRate struct{ failureRate, yieldRate, skipCount atomic.Int32 }
+type proofRate struct {
+	failureRate, yieldRate, skipCount atomic.Int32
+	losses                            lossBudget
+}
 
 // proofRates is a hash table of shapes. Those that collide share a rate.
 type proofRates [proofRateCount]proofRate

@@ -43,11 +43,10 @@ type Search struct {
 	requiredTerms []uint64
 	proofRate     *proofRate
 
-	scope      query.Scope
-	hits       query.Hits
-	yieldCount int
-
-	hasEstimatedTails bool
+	scope        query.Scope
+	hits         query.Hits
+	yieldCount   int
+	tailEstimate tailEstimate
 
 	terms        []uint64
 	matchedRules []indexedRule
@@ -61,7 +60,7 @@ func (s *Search) Begin(c *Copy, plan *query.Plan, hasViewer, excludeStale bool, 
 		return shard.Set{}
 	}
 	if !s.openView(now) {
-		c.recordFirstUse(plan, now)
+		c.recordGeneralMiss(plan, now)
 		return shard.Set{}
 	}
 	known := c.collections.Load()
@@ -134,7 +133,7 @@ func (s *Search) SearchShards(shards shard.Set, lists []query.KeyList, limit int
 	if s.scope.Yield == nil {
 		s.scope.Yield = s.yieldOrStop
 	}
-	s.yieldCount, s.hasEstimatedTails = 0, false
+	s.yieldCount, s.tailEstimate = 0, tailEstimate{}
 	keyCount := (&query.Scope{ViewerLists: lists}).CountKeys(s.plan)
 	for attempt := 0; attempt < maxAttempts && keyCount <= maxProvenKeys && s.openView(now); attempt++ {
 		if s.index != s.copy.collections.Load().indexes[s.plan.Collection] { // It was dropped since Begin, and the view may be of its successor.
@@ -149,6 +148,7 @@ func (s *Search) SearchShards(shards shard.Set, lists []query.KeyList, limit int
 		coverage.MaxLag += max(now.Sub(s.view.createdAt), 0)
 		s.scope = query.Scope{Shards: coverage.Serving, Limit: limit, ViewerLists: lists, MaxBytes: maxHitsBytes, Yield: s.scope.Yield}
 		s.hits.Reset()
+		s.setTailBound()
 		if err := s.index.Search(s.plan, &s.scope, &s.hits); err != nil {
 			s.proofRate.recordOutcome(false, s.yieldCount)
 			break
@@ -157,6 +157,7 @@ func (s *Search) SearchShards(shards shard.Set, lists []query.KeyList, limit int
 			if s.hasBoostBounds() {
 				s.boostBounds.Compute(s.plan, &s.scope, s.view.getValueCounts(s.trie.values[0]))
 			}
+			s.adoptTailEstimate()
 			return s.hits, coverage
 		}
 	}
@@ -176,17 +177,8 @@ func (s *Search) yieldOrStop() {
 // shards must be among those of the last SearchShards.
 func (s *Search) FindUnproven(shards shard.Set, group int, last *query.Hit) shard.Set {
 	maxBonus := s.scope.ComputeMaxBonus(s.plan)
-	unproven := s.findUnprovenWithBonus(shards, group, last, maxBonus)
-	if s.hits.UnlikelyBonus == 0 || unproven.IsEmpty() {
-		return unproven
-	}
-	likelyUnproven := s.findUnprovenWithBonus(unproven, group, last, maxBonus-s.hits.UnlikelyBonus)
-	s.hasEstimatedTails = s.hasEstimatedTails || likelyUnproven != unproven
-	return likelyUnproven
+	return s.removeUnlikelyShards(s.findUnprovenWithBonus(shards, group, last, maxBonus), group, last, maxBonus)
 }
-
-// HasEstimatedTails reports whether, since the last SearchShards, FindUnproven has relied on query.Hits.UnlikelyBonus.
-func (s *Search) HasEstimatedTails() bool { return s.hasEstimatedTails }
 
 // findUnprovenWithBonus is FindUnproven for a tail in which no bonus exceeds maxBonus.
 func (s *Search) findUnprovenWithBonus(shards shard.Set, group int, last *query.Hit, maxBonus float64) (unproven shard.Set) {

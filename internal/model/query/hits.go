@@ -45,9 +45,8 @@ type Hits struct {
 	Report []byte
 	// IsApproximate is set if a search with a Similarity has ended before it could prove that no better hit exists.
 	IsApproximate bool
-	// UnlikelyBonus is the part of the maximum bonus that, judging by the entities of this search, hardly any further entity gains.
-	// It is 0 for an exact search, and is not encoded. A top tier applies it to the entities that it lacks.
-	UnlikelyBonus float64
+	// Tail is set by a search with Scope.HasTailBound. It is not encoded.
+	Tail TailEstimate
 }
 
 // Reset empties the sequence and keeps its memory.

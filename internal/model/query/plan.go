@@ -133,8 +133,11 @@ type Scope struct {
 	// GroupMinScores is MinScore for each Source.Group that is below its length.
 	GroupMinScores []float64
 	ViewerLists    []KeyList
-	MaxBytes       int       // Of the hits. 0 means no limit.
-	Deadline       time.Time // Zero means none.
+	// If HasTailBound is set, the index is a top tier, and lacks entities with base scores up to TailBound. Neither is encoded.
+	TailBound    float64
+	HasTailBound bool
+	MaxBytes     int       // Of the hits. 0 means no limit.
+	Deadline     time.Time // Zero means none.
 	// Yield, if not nil, is called by a long search about every 250 µs, with no lock held,
 	// so that the caller can run short searches first.
 	Yield func()

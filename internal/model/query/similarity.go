@@ -61,3 +61,10 @@ func (s *Similarity) decode(reader *codec.Reader) {
 		reader.Failf("the target of a similarity is no vector of %d dimensions", s.Dimensions)
 	}
 }
+
+// TailEstimate says what a search of a top tier expects of the entities that the tier lacks.
+type TailEstimate struct {
+	Loss float64 // The share of the hits that those would replace. It is +Inf if the search cannot tell.
+	// UnlikelyBonus is the part of the maximum bonus without which none of them would be a hit.
+	UnlikelyBonus float64
+}

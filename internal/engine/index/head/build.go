@@ -164,6 +164,10 @@ func (c *copier) copyOrigins(origins []Origin, end ranking.Sequence) {
 		}
 		c.appendEntry(segment.Bound(origin.Rank), c.row.IDKey, slots[index], sequence, isCurrent)
 		c.head.Origins = append(c.head.Origins, origin)
+		if c.head.definition.HasVectorField {
+			stepBound := c.run.Entries[(len(c.run.Entries)-1)&^(StepLength-1)].Bound
+			c.run.Slacks = append(c.run.Slacks, float32(stepBound-c.Ranking.Score(c.Ranking.Sum(c.row.Words), &c.row)))
+		}
 	}
 }
 

@@ -53,10 +53,12 @@ const StepLength = 8
 
 // Run is a list of fewer than 65,536 entries in descending order of their bounds.
 type Run struct {
-	Entries       []Entry
-	IDKeys        []uint64        // Of Entries. A search reads the others only for the ids that it does not exclude.
-	ValueKeys     []uint64        // Of Definition.ValueField in Entries, if there is one. 0 stands for an absent or unknown value.
-	Vectors       ivf.Matrix      // Of Definition.VectorField in Entries, if there is one.
+	Entries   []Entry
+	IDKeys    []uint64   // Of Entries. A search reads the others only for the ids that it does not exclude.
+	ValueKeys []uint64   // Of Definition.ValueField in Entries, if there is one. 0 stands for an absent or unknown value.
+	Vectors   ivf.Matrix // Of Definition.VectorField in Entries, if there is one.
+	// Slacks holds for each entry of a Base with Vectors how far its base score was below Run.Bound when it was copied.
+	Slacks        []float32
 	Terms         segment.Segment // The indexes in Entries of each term of the source fields.
 	filter        termFilter
 	stepBounds    []float64

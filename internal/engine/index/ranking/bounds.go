@@ -30,6 +30,7 @@ func computeMargin(bound float64) float64 { return 1e-6 + math.Abs(bound)*0x1p-4
 func (r *Ranking) assignBounds(output *Segment, entries []buildEntry, start, end int) {
 	stepCount := findStep(uint32(end-start-1)) + 1
 	output.bounds, output.untiedBounds = make([]float64, stepCount), make([]float64, stepCount)
+	output.scores = make([]float64, stepCount)
 	firstUntied, previousBound := start, math.Inf(1)
 	bottomFactor := bottomRankFactor
 	if r.Profile.HasDivisor() {
@@ -38,6 +39,7 @@ func (r *Ranking) assignBounds(output *Segment, entries []buildEntry, start, end
 	for step := range stepCount {
 		rank := start + findStepStart(step)
 		bound := entries[rank].score()
+		output.scores[step] = bound
 		if r.largestIncrement > 0 {
 			depth := float64(rank) / float64(len(entries))
 			factor := 1 / (1/topRankFactor + (1/bottomFactor-1/topRankFactor)*depth*depth)

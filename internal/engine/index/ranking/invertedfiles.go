@@ -3,7 +3,6 @@ package ranking
 import (
 	"iter"
 	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -188,15 +187,6 @@ func (r *Ranking) visitVectors(id schema.FieldID, taggedSlots []uint32, start, s
 		}
 	}
 	return true
-}
-
-// CountRanksFrom returns the number of entries of the segments whose bounds are at least minBound.
-func (v *View) CountRanksFrom(minBound float64) (count int) {
-	for _, segment := range v.Segments {
-		step := sort.Search(len(segment.bounds), func(step int) bool { return segment.bounds[step] < minBound })
-		count += min(findStepStart(step), segment.Len())
-	}
-	return count
 }
 
 // HasInvertedFiles reports whether every segment has one for field. The caller is within an epoch.

@@ -47,6 +47,7 @@ type Segment struct {
 	// By step: the descending upper bounds of the base scores of current entries, and the highest
 	// score from that step on of an entry that was not sorted at the bound.
 	bounds, untiedBounds []float64
+	scores               []float64 // By step: the score of its first entry when the segment was built. A loaded segment has none.
 	weight               int
 	LacksWords           bool             // It has no list of a word. See words.go.
 	FuzzyFields          schema.FieldList // Those of the collection when the segment was built.

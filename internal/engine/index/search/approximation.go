@@ -3,33 +3,25 @@ package search
 import (
 	"math"
 	"slices"
+
+	"github.com/feeddb/feeddb/internal/engine/index/head"
+	"github.com/feeddb/feeddb/internal/model/query"
 )
 
 // A proof must allow every unread entity the cosine 1, and so reads hundreds of times as many entities as can matter.
-// A search that need not be exact ends once it expects to lose less than maxLoss of its hits.
+// A search that need not be exact ends once it expects to lose less than maxLoss of its hits. See gainSample for that estimate.
 //
-// Call an entity's score minus its base score its gain. If gains do not depend on ranks, the hits are a sample of them: every
-// entity read so far whose gain would lift an unread one into the result is a hit. So a hit stands for the unread ranks that its gain
-// would lift, divided by the ranks read. The gains beyond the highest so far are assumed to become exponentially rarer.
-// Boosts are often far from random, as for a few followed creators, so the search also goes on while a boost alone,
-// with a usual cosine, could lift an entity into the result. Nor are cosines: the neighbours of an unpopular item are
-// unpopular too. So the search finally probes the inverted files.
+// The estimate assumes that gains do not depend on ranks, which fails in two known ways. Boosts are often far from random, as for
+// a few followed creators, so the search goes on while a boost alone, with a usual cosine, could lift an entity into the result.
+// And the neighbours of an unpopular item are unpopular too, so the search finally probes the inverted files.
 
 const (
 	maxLoss = 0.02
 	// minReadCount is the number of cosines up to which a search is exact.
 	minReadCount     = 2000
 	minCosineSamples = 256
-
-	// Gains beyond the highest become e times rarer every tailDeviations standard deviations of the weighted cosines.
-	// That holds for normally distributed cosines at 2.5 standard deviations, and overestimates the higher ones.
-	tailDeviations = 0.4
-	// unseenSteps is the number of those steps that an estimate of the loss covers.
-	unseenSteps = 8
-	// tierTailSteps is the number of steps that the entities outside of a top tier are assumed not to exceed. Their number is unknown.
-	tierTailSteps = 3
-	// neighbourCosine is the cosine that those entities are assumed not to exceed, unless a hit does.
-	neighbourCosine = 0.9
+	// neighbourCosine is that of a close neighbour. No probe finds one outside of a top tier, so the tier must not end where one could be a hit.
+	neighbourCosine = 0.85
 )
 
 // approximation is the part of a searcher that decides when a search with a similarity ends without a proof.
@@ -39,11 +31,15 @@ type approximation struct {
 	// readCount is the number of cosines, or of their estimates, that the current group's traversal has read.
 	// At nextCheckCount it considers ending.
 	readCount, nextCheckCount int
-	unlikelyBonus             float64 // The lowest of the groups so far. See query.Hits.
+	readRankCount             int // The result of countReadRanks at which that traversal has ended early.
+	sample                    gainSample
+	tail                      query.TailEstimate // Of the groups so far.
 }
 
 func (s *searcher) resetApproximation() {
-	s.approximation = approximation{isAllowed: s.similarity.hasTarget() && !s.plan.Similarity.IsExact, nextCheckCount: math.MaxInt, unlikelyBonus: math.Inf(1)}
+	s.approximation = approximation{
+		isAllowed: s.similarity.hasTarget() && !s.plan.Similarity.IsExact, nextCheckCount: math.MaxInt, sample: gainSample{gains: s.approximation.sample.gains},
+	}
 }
 
 // beginApproximation follows the beginTraversal of a group.
@@ -52,7 +48,7 @@ func (s *searcher) beginApproximation() {
 	if !a.isAllowed {
 		return
 	}
-	a.readCount, a.nextCheckCount, s.files.isStarted, s.files.scannedCount = 0, minReadCount, false, 0
+	a.readCount, a.nextCheckCount, a.readRankCount, s.files.isStarted, s.files.scannedCount = 0, minReadCount, math.MaxInt, false, 0
 	if len(s.sources.conditions) == 0 && s.isRankOrderUseless() {
 		s.searchInvertedFiles()
 	}
@@ -66,36 +62,99 @@ func (a *approximation) recordCosine(cosine float64) {
 
 func (a *approximation) isCheckDue() bool { return a.readCount >= a.nextCheckCount }
 
-func (a *approximation) getUnlikelyBonus() float64 {
-	if math.IsInf(a.unlikelyBonus, 1) {
-		return 0
-	}
-	return a.unlikelyBonus
+// beginCheck reports whether there are enough cosines for one.
+func (a *approximation) beginCheck() bool {
+	a.nextCheckCount = a.readCount + a.readCount/8
+	return a.cosines.count >= minCosineSamples
 }
 
 // shortenTraversal ends the current group's traversal, or leaves its rest to the inverted files, if it may.
 // Every candidate that has been proposed must have been evaluated.
 func (s *searcher) shortenTraversal() {
-	a := &s.approximation
-	a.nextCheckCount = a.readCount + a.readCount/8
 	switch {
-	case !s.top.isFull() || a.cosines.count < minCosineSamples || s.mayBoostAlone(0):
-	case s.estimateLoss() <= maxLoss*float64(s.top.limit):
+	case !s.approximation.beginCheck() || !s.top.isFull() || s.mayBoostAlone(0):
+	case s.isLossAcceptable(s.sampleHits()):
 		if s.probeInvertedFiles() {
 			s.dropRankedTasks()
 		}
-	case !s.mayBoostAlone(1) && (s.hasSpentFileCost() || s.isRankOrderUseless()):
+	case !s.mayBoostAlone(1) && s.prefersInvertedFiles():
 		s.searchInvertedFiles()
 	}
 }
 
+// mayEndByEstimate is the test of shortenTraversal for the proposals of searchHeadByEstimate.
+func (s *searcher) mayEndByEstimate() bool {
+	a := &s.approximation
+	if !a.isCheckDue() || !a.beginCheck() || s.mayBoostAlone(0) {
+		return false
+	}
+	sample := s.resetSample(s.top.threshold + s.maxBonus)
+	for _, proposed := range s.proposed.boosted {
+		if proposed.bound >= s.top.threshold {
+			sample.gains = append(sample.gains, proposed.bound+s.maxBonus-estimateBaseScore(s.getCursor(proposed).run, headMatch(proposed.rank).index()))
+		}
+	}
+	if !s.isLossAcceptable(sample) && !s.prefersInvertedFiles() {
+		return false
+	}
+	a.nextCheckCount = 0
+	return true
+}
+
+// estimateBaseScore returns the part of a proposal's bound that stands for the base score of the entry at index.
+func estimateBaseScore(run *head.Run, index int) float64 {
+	if index < minReadCount || index >= len(run.Slacks) {
+		return run.Bound(index)
+	}
+	return run.Bound(index) - float64(run.Slacks[index])
+}
+
+func (s *searcher) resetSample(minScore float64) *gainSample {
+	a := &s.approximation
+	a.sample = gainSample{
+		gains: a.sample.gains[:0], minScore: minScore, maxGain: s.sources.maxBoost + s.maxBonus, deviation: s.similarity.weight * a.cosines.getDeviation(),
+	}
+	return &a.sample
+}
+
+func (s *searcher) sampleHits() *gainSample {
+	sample := s.resetSample(s.top.minScore)
+	for _, kept := range s.top.hits {
+		sample.gains = append(sample.gains, kept.score-kept.row.baseScore)
+	}
+	return sample
+}
+
+// isLossAcceptable reports whether the traversal has probably found all but maxLoss of its hits.
+func (s *searcher) isLossAcceptable(sample *gainSample) bool {
+	unreadBound, _ := s.findUnreadBounds()
+	readCount := float64(s.countReadRanks(unreadBound))
+	if readCount < minReadCount/2 { // The entities so far are of a few tied scores, or of sources with higher boosts.
+		return false
+	}
+	limit := maxLoss * float64(len(sample.gains))
+	return sample.estimateLoss(unreadBound, limit, func(minBase float64) float64 { return max(float64(s.view.CountScoresFrom(minBase))/readCount-1, 0) }) <= limit
+}
+
+// countReadRanks returns the number of ranks before the first unread one, whether or not they match.
+func (s *searcher) countReadRanks(unreadBound float64) int {
+	count := s.view.CountBoundsFrom(math.Nextafter(unreadBound, math.Inf(1)))
+	if s.head != nil && !s.hasLeftHead && s.baseScan.depth > 0 { // The lower ranks of a segment share one bound, but a head has them in order.
+		last := s.head.Origins[s.baseScan.depth-1]
+		count = max(count, int(s.view.Segments[last.SegmentIndex].RankOffset+last.Rank))
+	}
+	return count
+}
+
 // dropRankedTasks ends the traversal, but for the head's copy of the memtables: no inverted file has their entities.
 func (s *searcher) dropRankedTasks() {
+	a := &s.approximation
+	unreadBound, _ := s.findUnreadBounds()
+	a.isApplied, a.nextCheckCount, a.readRankCount = true, math.MaxInt, s.countReadRanks(unreadBound)
 	s.queue = slices.DeleteFunc(s.queue, func(queued queuedTask) bool {
 		scan := s.tasks[queued.index].cursor
 		return scan == nil || scan.scan != &s.deltaScan
 	})
-	s.approximation.isApplied, s.approximation.nextCheckCount = true, math.MaxInt
 }
 
 // mayBoostAlone reports whether an unread entity can enter the result with a cosine of that many standard deviations above the mean.
@@ -119,59 +178,27 @@ func (s *searcher) findUnreadBounds() (baseScore, highestBoost float64) {
 	return baseScore, highestBoost
 }
 
-func (s *searcher) findHighestGain() float64 {
-	highestGain := math.Inf(-1)
-	for _, kept := range s.top.hits {
-		highestGain = max(highestGain, kept.score-kept.row.baseScore)
-	}
-	return highestGain
-}
-
-func (s *searcher) getTailStep() float64 {
-	return tailDeviations * s.similarity.weight * s.approximation.cosines.getDeviation()
-}
-
-// estimateLoss returns the expected number of unread entities that belong in the full result. It may stop counting above maxLoss.
-func (s *searcher) estimateLoss() (loss float64) {
-	unreadBound, _ := s.findUnreadBounds()
-	limit := maxLoss * float64(s.top.limit)
-	readCount := float64(s.view.CountRanksFrom(math.Nextafter(unreadBound, math.Inf(1))))
-	if readCount < minReadCount/2 { // The entities so far are of a few tied scores, or of sources with higher boosts.
-		return math.Inf(1)
-	}
-	countLifted := func(gain float64) float64 {
-		return max(float64(s.view.CountRanksFrom(s.top.minScore-gain))-readCount, 0) / readCount
-	}
-	for index := len(s.top.hits) - 1; index >= 0 && loss <= limit; index-- {
-		if gain := s.top.hits[index].score - s.top.hits[index].row.baseScore; unreadBound+gain >= s.top.minScore {
-			loss += countLifted(gain)
-		}
-	}
-	gain, share := s.findHighestGain()+s.getTailStep()/2, 1-1/math.E
-	for step := 0; step < unseenSteps && loss <= limit; step++ {
-		loss += share * countLifted(min(gain, s.sources.maxBoost+s.maxBonus))
-		gain, share = gain+s.getTailStep(), share/math.E
-	}
-	return loss
-}
-
-// estimateUnlikelyBonus follows the traversal of a group.
-func (s *searcher) estimateUnlikelyBonus() {
-	a := &s.approximation
-	if !a.isAllowed {
+// estimateTail follows the traversal of a group in a top tier. It adds what the entities that the tier lacks would change.
+func (s *searcher) estimateTail() {
+	a, m, tailBound := &s.approximation, &s.similarity, s.scope.TailBound
+	if !a.isAllowed || !s.scope.HasTailBound || tailBound+s.sources.maxBoost < s.top.threshold {
 		return
 	}
-	if !s.top.isFull() || a.readCount < minReadCount || a.cosines.count == 0 {
-		a.unlikelyBonus = 0
+	hasSample := s.top.isFull() && a.readCount >= minCosineSamples && a.cosines.count >= minCosineSamples
+	if !hasSample || m.lowerBound(tailBound+s.sources.maxBoost, a.cosines.getMean()) >= s.top.threshold {
+		a.tail.Loss = math.Inf(1)
 		return
 	}
-	boostSum := 0.0
+	lowestBoost := math.Inf(1)
 	for _, kept := range s.top.hits {
-		boostSum += kept.row.boost
+		lowestBoost = min(lowestBoost, kept.row.boost, max(s.getSource(s.current.positions[len(s.current.positions)-1]).Boost, 0))
 	}
-	// No probe can find the close neighbours outside of a top tier. So only their boost is assumed to be that of a usual hit.
-	neighbourGain := boostSum/float64(len(s.top.hits)) + s.maxBonus + s.similarity.weight*(neighbourCosine-1)
-	likelyBonus := max(s.findHighestGain()+tierTailSteps*s.getTailStep(), neighbourGain) - s.sources.maxBoost
-	usualBonus := s.maxBonus + s.similarity.weight*(a.cosines.getMean()-1)
-	a.unlikelyBonus = min(a.unlikelyBonus, max(s.maxBonus-max(likelyBonus, usualBonus), 0))
+	if m.lowerBound(tailBound+lowestBoost, neighbourCosine) >= s.top.threshold {
+		a.tail.Loss = math.Inf(1)
+		return
+	}
+	sample, readCount := s.sampleHits(), min(a.readRankCount, s.view.CountScoresFrom(tailBound))
+	loss := sample.estimateLoss(tailBound, math.Inf(1), extrapolateRanks(s.view, tailBound, readCount))
+	a.tail.Loss = max(a.tail.Loss, loss/float64(s.top.limit))
+	a.tail.UnlikelyBonus = max(a.tail.UnlikelyBonus, tailBound+s.sources.maxBoost-s.top.threshold+sample.deviation/64)
 }

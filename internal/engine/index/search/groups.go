@@ -172,7 +172,7 @@ func (s *searcher) traverseGroup() (isComplete bool) {
 			s.shortenTraversal()
 		case s.shouldScanCounters():
 			s.selectGroup(nil)
-			s.approximation.unlikelyBonus = 0
+			s.approximation.tail.Loss = math.Inf(1)
 			s.scanCounters()
 			return true
 		case s.isReplanDue():
@@ -183,7 +183,7 @@ func (s *searcher) traverseGroup() (isComplete bool) {
 			s.skipMoreTerms(false)
 		}
 	}
-	s.estimateUnlikelyBonus()
+	s.estimateTail()
 	if s.reportsCosts {
 		s.reportVisits()
 	}

@@ -93,16 +93,13 @@ func (s *searcher) scanGroupRun(cursor *cursor) {
 		s.extendMasks(scan, scan.depth)
 	}
 	var idKeys []uint64
-	firstProposed := len(s.proposed.boosted)
+	firstProposed, offsets := len(s.proposed.boosted), s.computeOffsets(scan, start)
 	if s.summedBounds.isUsable {
-		idKeys = s.proposeSummedEntries(cursor, start)
+		idKeys = s.proposeSummedEntries(cursor, start, offsets)
 	} else {
-		idKeys = s.proposeMaskedEntries(cursor, start)
+		idKeys = s.proposeMaskedEntries(cursor, start, offsets)
 	}
 	s.proposed.filterFrom(firstProposed, func(added []candidate) []candidate {
-		if s.headDefinition.HasVectorField {
-			added, idKeys = s.lowerHeadBounds(scan, added, idKeys)
-		}
 		return removeExcluded(&s.exclusions, added, idKeys, s.checksShards)
 	})
 	if scan.depth == len(run.Entries) {
@@ -113,22 +110,26 @@ func (s *searcher) scanGroupRun(cursor *cursor) {
 }
 
 // proposeMaskedEntries proposes the entries of cursor, from start to its depth, that may enter the result. It returns the keys of their ids.
-func (s *searcher) proposeMaskedEntries(cursor *cursor, start int) (idKeys []uint64) {
+// offsets is the result of computeOffsets.
+func (s *searcher) proposeMaskedEntries(cursor *cursor, start int, offsets []float64) (idKeys []uint64) {
 	scan, run, maxBoost, threshold := cursor.scan, cursor.run, s.sources.maxBoost, s.top.threshold
 	indexes := selectEntries(&s.scratch.ranks, scan.masks[:scan.depth], start, s.matcher.catchAllMask, s.current.mask, s.countNeededSources(run.Bound(start)))
 	s.timer.chargeTime((scan.depth-start)*postingNanoseconds + len(indexes)*columnNanoseconds)
 	idKeys = s.scratch.words[:0]
 	for _, index := range indexes {
-		boost := maxBoost
+		boost, offset := maxBoost, offsets[int(index)-start]
+		if run.Bound(int(index))+boost+offset < threshold {
+			continue
+		}
 		if scan.masks[index] != unknownSources {
 			_, boost = s.computeMaskBoost(scan, int(index))
 		}
-		switch bound := run.Bound(int(index)) + boost; {
+		switch bound := run.Bound(int(index)) + boost + offset; {
 		case bound < threshold:
 		case s.skipper.fullValues.excludesEntry(run, int(index), bound):
 			s.skipper.skippedCount++
 		default:
-			s.proposed.add(candidate{run.Entries[index].Bound + boost, index << 16, cursor.index})
+			s.proposed.add(candidate{run.Entries[index].Bound + boost + offset, index << 16, cursor.index})
 			idKeys = append(idKeys, run.IDKeys[index])
 		}
 	}

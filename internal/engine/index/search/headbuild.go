@@ -56,7 +56,10 @@ func BuildHead(source head.Source, definition *head.Definition, length int) *hea
 		}
 	}
 	sorted := s.sortProposed()
-	origins := make([]head.Origin, countBeforeTies(sorted))
+	origins := make([]head.Origin, len(sorted))
+	if !definition.HasVectorField { // Cosines decide between equal bounds, and ids do not.
+		origins = origins[:countBeforeTies(sorted)]
+	}
 	for index, candidate := range sorted {
 		if segmentIndex := slices.Index(cursors, s.getCursor(candidate)); index < len(origins) {
 			origins[index] = head.Origin{SegmentIndex: int32(segmentIndex), Rank: candidate.rank}

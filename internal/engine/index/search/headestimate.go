@@ -50,7 +50,7 @@ func (e *thresholdEstimate) findThreshold(count int) float64 {
 }
 
 func (s *searcher) shouldEstimateThreshold() bool {
-	isPlainFirstPage := !s.plan.Caps.IsSet() && s.plan.PageAfter == nil && !s.approximation.isAllowed
+	isPlainFirstPage := !s.plan.Caps.IsSet() && s.plan.PageAfter == nil
 	return s.head != nil && isPlainFirstPage && s.top.limit >= minEstimatedLimit
 }
 
@@ -71,7 +71,7 @@ func (s *searcher) searchHeadByEstimate() {
 	for countedLength := 0; estimate.isUsable(); s.runTask() {
 		estimate.addCandidates(s.proposed.boosted[countedLength:])
 		countedLength, s.top.threshold = len(s.proposed.boosted), max(s.top.threshold, estimate.findThreshold(targetCount))
-		if !s.hasHeadTask() {
+		if !s.hasHeadTask() || s.mayEndByEstimate() {
 			break
 		}
 	}
@@ -82,5 +82,6 @@ func (s *searcher) searchHeadByEstimate() {
 	s.evaluateEligible()
 	if s.top.threshold < estimated {
 		s.beginTraversal()
+		s.beginApproximation()
 	}
 }

@@ -37,10 +37,10 @@ func (s *searcher) prepareSummedBounds() {
 }
 
 // proposeSummedEntries is proposeMaskedEntries for a plan with usable summedBounds.
-func (s *searcher) proposeSummedEntries(cursor *cursor, start int) (idKeys []uint64) {
+func (s *searcher) proposeSummedEntries(cursor *cursor, start int, offsets []float64) (idKeys []uint64) {
 	length := cursor.scan.depth - start
 	proposed := s.proposed.extend(length)
-	count := s.summedBounds.selectCandidates(proposed, cursor, start, s.matcher.catchAllMask, s.top.threshold)
+	count := s.summedBounds.selectCandidates(proposed, cursor, start, offsets, s.matcher.catchAllMask, s.top.threshold)
 	s.proposed.boosted, idKeys = s.proposed.boosted[:len(s.proposed.boosted)-length+count], s.scratch.words[:count]
 	for position := range idKeys {
 		idKeys[position] = cursor.run.IDKeys[headMatch(proposed[position].rank).index()]
@@ -52,15 +52,15 @@ func (s *searcher) proposeSummedEntries(cursor *cursor, start int) (idKeys []uin
 // selectCandidates stores the entries of cursor, from start to its depth, that match a source and may reach threshold.
 //
 //go:noinline
-func (b *summedBounds) selectCandidates(selected []candidate, cursor *cursor, start int, catchAll sourceMask, threshold float64) (count int) {
+func (b *summedBounds) selectCandidates(selected []candidate, cursor *cursor, start int, offsets []float64, catchAll sourceMask, threshold float64) (count int) {
 	scan := cursor.scan
 	for first, end := start, 0; first < scan.depth; first = end {
 		end = min((first+head.StepLength)&^(head.StepLength-1), scan.depth)
 		masks, baseBound := scan.masks[first:end], scan.run.Bound(first)
-		sums := scan.sums[first:][:len(masks)]
+		sums, offsets := scan.sums[first:][:len(masks)], offsets[first-start:][:len(masks)]
 		for offset, mask := range masks {
 			gain := float64(min(max(sums[offset], -weights.One), weights.One)) * b.gainPerWeight
-			bound := baseBound + (b.byMask[mask%sourceMask(len(b.byMask))] + gain)
+			bound := baseBound + (b.byMask[mask%sourceMask(len(b.byMask))] + gain) + offsets[offset]
 			selected[count] = candidate{bound, uint32(first+offset) << 16, cursor.index}
 			count += toInt(bound >= threshold) & toInt(mask|catchAll != 0)
 		}

@@ -24,6 +24,7 @@ const (
 	codeNanoseconds    = 2
 	scannedDivisor     = 10
 	minFileNanoseconds = 200_000
+	boostedCostFactor  = 8
 	// flatCosine is the difference of cosines below which the base scores of the first ranks count as equal.
 	flatCosine = 0.1
 )
@@ -53,9 +54,14 @@ func (s *searcher) countEntries() (count int) {
 	return count
 }
 
-// hasSpentFileCost reports whether the search in rank order has taken as long as one of the inverted files would.
-func (s *searcher) hasSpentFileCost() bool {
-	return s.timer.total >= max(s.countEntries()*codeNanoseconds/scannedDivisor, minFileNanoseconds)
+// prefersInvertedFiles reports whether the search in rank order has taken as long as one of the files would, or is useless.
+// The files know no boosts, so where those differ they propose many entities, whose rows cost far more than a head's entries.
+func (s *searcher) prefersInvertedFiles() bool {
+	fileNanoseconds := max(s.countEntries()*codeNanoseconds/scannedDivisor, minFileNanoseconds)
+	if len(s.sources.conditions) > 0 && s.sources.maxBoost > 2*flatCosine*s.similarity.weight {
+		fileNanoseconds *= boostedCostFactor
+	}
+	return s.timer.total >= fileNanoseconds || s.isRankOrderUseless()
 }
 
 // isRankOrderUseless reports whether a traversal would read many entities before their bounds fall noticeably.
@@ -64,7 +70,7 @@ func (s *searcher) isRankOrderUseless() bool {
 	for _, target := range s.view.Segments {
 		highestBound = max(highestBound, target.Bound(0))
 	}
-	return s.view.CountRanksFrom(highestBound-flatCosine*s.similarity.weight) >= minFileEntries
+	return s.view.CountScoresFrom(highestBound-flatCosine*s.similarity.weight) >= minFileEntries
 }
 
 // beginFileSearch reports whether the current group has not used the files yet, and those cover most entries. It has the missing ones built.

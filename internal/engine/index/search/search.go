@@ -89,7 +89,7 @@ func Run(store *entity.Store, order *ranking.Ranking, heads *head.Cache, plan *q
 			return query.ErrDeadlineExceeded
 		}
 	}
-	hits.IsApproximate, hits.UnlikelyBonus = s.approximation.isApplied, s.approximation.getUnlikelyBonus()
+	hits.IsApproximate, hits.Tail = s.approximation.isApplied, s.approximation.tail
 	return s.renderHits(hits)
 }
 

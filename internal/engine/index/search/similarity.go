@@ -22,6 +22,7 @@ type similarity struct {
 	weight   float64
 	target   vector.Vector // Nil if the plan has no similarity, or if every cosine is 0.
 	prepared simd.DotQuery // Of target.
+	offsets  [maxChunkLength]float64
 }
 
 var presenceKeys = query.NewKeyList(entity.PresenceKey)
@@ -78,38 +79,48 @@ func (s *searcher) defineHeadVectors() {
 	}
 }
 
-// getHeadCosine returns that of an entry which lowerHeadBounds has read, and whose vector is known.
+// getHeadCosine returns that of an entry which computeOffsets has read, and whose vector is known.
 func (s *searcher) getHeadCosine(scan *runScan, index int) float64 {
 	return vector.ToCosine(scan.dots[index], s.similarity.target.Scale(), scan.run.Vectors.Scales[index])
 }
 
-// lowerHeadBounds applies their cosines to the candidates that scan has just proposed, whose ids have idKeys.
-// It returns those that still reach the threshold, and their keys.
-func (s *searcher) lowerHeadBounds(scan *runScan, candidates []candidate, idKeys []uint64) ([]candidate, []uint64) {
-	m, earlierCount := &s.similarity, len(scan.dots)
-	scan.dots = scan.run.Vectors.ExtendDots(scan.dots, &m.prepared, scan.depth)
-	s.timer.chargeTime((len(scan.dots) - earlierCount) * dotNanoseconds)
-	sampledCount := min(len(candidates), max(minCosineSamples-s.approximation.cosines.count, 0))
-	for _, sampled := range candidates[:sampledCount] {
-		s.approximation.cosines.add(s.getHeadCosine(scan, headMatch(sampled.rank).index()))
+// zeroOffsets is the result of computeOffsets for a head without vectors.
+var zeroOffsets [maxChunkLength]float64
+
+// computeOffsets returns, for each entry of scan from start to its depth, what its cosine takes from its bound. See lowerBound.
+// Beyond minReadCount entries a search that need not be exact also removes their slack, which hardly any entity has used up since the head was built.
+func (s *searcher) computeOffsets(scan *runScan, start int) []float64 {
+	if !s.headDefinition.HasVectorField {
+		return zeroOffsets[:]
 	}
-	s.approximation.readCount += len(candidates)
-	count := m.lowerBounds(candidates, idKeys, scan.dots, scan.run.Vectors.Scales, s.top.threshold)
-	return candidates[:count], idKeys[:count]
+	m, a, run := &s.similarity, &s.approximation, scan.run
+	scan.dots = run.Vectors.ExtendDots(scan.dots, &m.prepared, scan.depth)
+	offsets, slacks := m.offsets[:max(scan.depth-start, 0)], zeroSlacks[:]
+	s.timer.chargeTime(len(offsets) * dotNanoseconds)
+	if a.isAllowed && start >= minReadCount && run == &s.head.Base {
+		slacks, a.isApplied = run.Slacks[start:], true
+	}
+	for index := start; index < scan.depth && a.cosines.count < minCosineSamples; index++ {
+		a.cosines.add(s.getHeadCosine(scan, index))
+	}
+	a.readCount += len(offsets)
+	m.storeOffsets(offsets, scan.dots[start:], run.Vectors.Scales[start:], slacks)
+	return offsets
 }
 
+var zeroSlacks [maxChunkLength]float32
+
 //go:noinline
-func (m *similarity) lowerBounds(candidates []candidate, idKeys []uint64, dots []int32, scales []float32, threshold float64) (count int) {
+func (m *similarity) storeOffsets(offsets []float64, dots []int32, scales, slacks []float32) {
 	// The margin covers the difference to vector.ToCosine, in rounding and in the clamp.
-	factor, offset := m.weight*float64(m.target.Scale()), m.weight*(0x1p-20-1)
-	for position, next := range candidates {
-		if index := headMatch(next.rank).index(); scales[index] != 0 {
-			next.bound += float64(dots[index])*float64(scales[index])*factor + offset
+	factor, constant := m.weight*float64(m.target.Scale()), m.weight*(0x1p-20-1)
+	dots, scales, slacks = dots[:len(offsets)], scales[:len(offsets)], slacks[:len(offsets)]
+	for index, scale := range scales {
+		offsets[index] = float64(float32(dots[index])*scale)*factor + constant - float64(slacks[index])
+		if scale == 0 { // The vector is unknown.
+			offsets[index] = 0
 		}
-		candidates[count], idKeys[count] = next, idKeys[position]
-		count += toInt(next.bound >= threshold)
 	}
-	return count
 }
 
 // moments summarizes a sample.
