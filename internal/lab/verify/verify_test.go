@@ -45,7 +45,7 @@ func requireSafety(t *testing.T, report *audit.Report) {
 	if report.EventualAttempts == 0 || report.EventualAttempts == report.AcknowledgedAttempts {
 		t.Errorf("%d of %d acknowledged ops were eventual, expected some of each class", report.EventualAttempts, report.AcknowledgedAttempts)
 	}
-	for _, check := range []audit.Check{audit.Durability, audit.ExactlyOnce, audit.WriteOrder, audit.Weights, audit.Agreement} {
+	for _, check := range []audit.Check{audit.Durability, audit.ExactlyOnce, audit.WriteOrder, audit.Weights, audit.Similarity, audit.Agreement} {
 		if count := report.Results[check].CaseCount; count < 2 {
 			t.Errorf("check %s has only %d cases", check, count)
 		}
@@ -118,6 +118,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{mutation.NewBug("decay from an op's arrival", "server/request/decayed.go", "if change.Kind.IsIncrement() {", "if false {"), "split-region", audit.Ranking},
 		{mutation.KeepWeightsAfterSet, "split-region", audit.Weights},
 		{mutation.NeverClampWeights, "split-region", audit.Ranking},
+		{mutation.IgnoreSimilarityInBounds, "no-fault", audit.Similarity},
 		{mutation.IgnoreOmittedMatches, "kill-node", audit.Freshness},
 		{mutation.TruncateTypos, "no-fault", audit.Freshness},
 		{mutation.SkipMemtableSketches, "no-fault", audit.ReadYourWrites},

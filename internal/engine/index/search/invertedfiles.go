@@ -32,7 +32,8 @@ const (
 // fileSearch is the state of a search of the inverted files. It reuses its memory.
 type fileSearch struct {
 	isStarted    bool    // For the current group.
-	boost        float64 // The highest of the entities that the search has not read otherwise.
+	boost        float64 // The highest of the entities that the search has not read otherwise. A probe assumes a usual one.
+	unreadBound  float64 // A probe skips the ranks with higher bounds, which the traversal has read.
 	scans        pool[fileScan]
 	lists        []candidate // Each has the priority of a list as its bound, the list's index as its rank, and the index of its scan.
 	matches      []ivf.Match
@@ -58,7 +59,7 @@ func (s *searcher) countEntries() (count int) {
 // The files know no boosts, so where those differ they propose many entities, whose rows cost far more than a head's entries.
 func (s *searcher) prefersInvertedFiles() bool {
 	fileNanoseconds := max(s.countEntries()*codeNanoseconds/scannedDivisor, minFileNanoseconds)
-	if len(s.sources.conditions) > 0 && s.sources.maxBoost > 2*flatCosine*s.similarity.weight {
+	if _, boost := s.findUnreadBounds(); len(s.sources.conditions) > 0 && boost > 2*flatCosine*s.similarity.weight {
 		fileNanoseconds *= boostedCostFactor
 	}
 	return s.timer.total >= fileNanoseconds || s.isRankOrderUseless()
@@ -87,7 +88,7 @@ func (s *searcher) beginFileSearch() bool {
 		return false
 	}
 	f.isStarted, f.lists = true, f.lists[:0]
-	_, f.boost = s.findUnreadBounds()
+	f.unreadBound, f.boost = s.findUnreadBounds()
 	f.scans.reset()
 	for _, kept := range s.top.hits {
 		kept.row.foundCount = 0
@@ -101,7 +102,7 @@ func (s *searcher) searchInvertedFiles() {
 	if !s.beginFileSearch() {
 		return
 	}
-	s.head, s.memtableStart = nil, 0
+	s.head, s.memtableStart, s.files.unreadBound = nil, 0, math.Inf(1)
 	s.resetTraversal()
 	for _, target := range s.view.Segments {
 		if target.Bound(0)+s.files.boost >= s.top.threshold && !s.addAllLists(target) {
@@ -139,7 +140,11 @@ func (s *searcher) probeInvertedFiles() bool {
 	if !s.beginFileSearch() {
 		return f.isStarted
 	}
-	highestCosine := float32(0)
+	highestCosine, boostSum := float32(0), 0.0
+	for _, kept := range s.top.hits {
+		boostSum += kept.row.boost
+	}
+	f.boost = min(f.boost, boostSum/float64(len(s.top.hits)))
 	for _, target := range s.view.Segments {
 		if target.Bound(0)+f.boost < s.top.threshold {
 			continue
@@ -187,7 +192,7 @@ func (s *searcher) openFileScan(scan *fileScan) {
 		return !listed.isNegated && len(listed.lists) == 1 && listed.count == int(plan.rankCount)
 	}
 	plan.clauses = slices.DeleteFunc(plan.clauses, hasAllRanks)
-	scan.cursor = s.openCursor(&task{plan: plan, boost: s.files.boost})
+	scan.cursor = s.openCursor(&task{plan: plan, boost: s.sources.maxBoost})
 }
 
 // scanLists reads at least minCount entries of the lists. It evaluates candidates in rounds, because each raises the threshold for the next lists.
@@ -236,7 +241,9 @@ func (s *searcher) scanList(scan *fileScan, list int) {
 		f.matches = keepListedMatches(f.matches, clause.getBitmap(target.WordCount(), target.WordCount()))
 	}
 	for _, match := range f.matches {
-		s.proposed.add(candidate{m.lowerBound(target.Bound(match.Rank)+f.boost, float64(match.Cosine)), match.Rank, scan.cursor.index})
+		if bound := target.Bound(match.Rank); bound <= f.unreadBound {
+			s.proposed.add(candidate{m.lowerBound(bound+f.boost, float64(match.Cosine)), match.Rank, scan.cursor.index})
+		}
 	}
 }
 

@@ -57,6 +57,7 @@ func CheckHistory(recorded *history.History) *Report {
 	}
 	a.checkLifecycle(exchanges)
 	a.checkHides(exchanges, a.checkWeights(exchanges))
+	a.checkSimilarity(exchanges)
 	if a.report.Results[Recovery].ViolationCount == 0 { // A run ends at such a failure, without final reads.
 		a.checkFinalStates()
 	}

@@ -54,6 +54,12 @@ var testCases = []struct {
 		f.addWeightsOps().addWeightsRead(map[string]float64{"b": 2, "c": 1})
 		f.addWeightedPage(api.Hit{ID: "i1", Score: 2}, api.Hit{ID: "i2", Score: 1})
 	}},
+	{"a similar page is right", noViolation, func(f *fixture) { f.addSimilarPage(api.Hit{ID: "b"}, api.Hit{ID: "c", Score: -2}) }},
+	{"a similar page uses a replaced vector", Similarity, func(f *fixture) { f.addSimilarPage(api.Hit{ID: "c", Score: 2}, api.Hit{ID: "b"}) }},
+	{"a similar page lacks a hit", Similarity, func(f *fixture) { f.addSimilarPage(api.Hit{ID: "b"}) }},
+	{"a similar page shows its target", Similarity, func(f *fixture) {
+		f.addSimilarPage(api.Hit{ID: "a", Score: 2}, api.Hit{ID: "b"}, api.Hit{ID: "c", Score: -2})
+	}},
 	{"a resend undoes a set of weights", Weights, func(f *fixture) { f.addWeightsOps().addWeightsRead(map[string]float64{"a": 1, "b": 2, "c": 1}) }},
 	{"an increment of weights counts twice", Weights, func(f *fixture) { f.addWeightsOps().addWeightsRead(map[string]float64{"b": 2, "c": 2}) }},
 	{"a sum of weights is not clamped", Ranking, func(f *fixture) {

@@ -31,6 +31,7 @@ const (
 	Counts             Check = "counts"
 	Omissions          Check = "omissions"
 	Weights            Check = "weights"
+	Similarity         Check = "similarity"
 	Agreement          Check = "agreement"
 	SchemaFork         Check = "schema_fork"
 	SchemaRefusal      Check = "schema_refusal"
@@ -54,7 +55,7 @@ const (
 // SafetyChecks and TimingChecks together list every Check.
 var (
 	SafetyChecks = []Check{Durability, Freshness, LagBound, ExactlyOnce, RefusedOps, RefusalCause, Atomicity, WriteOrder, Deletion,
-		Expiry, Retention, CollectionDeletion, MissingHits, AnswerFormat, Ranking, Counts, Omissions, Weights, Agreement, SchemaFork, SchemaRefusal, Recovery}
+		Expiry, Retention, CollectionDeletion, MissingHits, AnswerFormat, Ranking, Counts, Omissions, Weights, Similarity, Agreement, SchemaFork, SchemaRefusal, Recovery}
 	TimingChecks = []Check{Deadline, FalseMissing, FalseStale, CatchUp, WriteAvailability, ReadYourWrites, ConvergenceTime,
 		SchemaRefusalTime, SchemaVisibility, OutdatedProfile}
 )

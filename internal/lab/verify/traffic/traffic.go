@@ -48,6 +48,7 @@ type Clients struct {
 	entities   *entityPool
 	resends    resendQueue
 	weights    weightsPool
+	vectors    vectorPool
 	// writeGate is held for reading during each write, and for writing while writes are paused.
 	writeGate         sync.RWMutex
 	schemaChangeCount atomic.Int64
@@ -75,6 +76,9 @@ func NewClients(ctx context.Context, connection *Connection, recorder *history.R
 	}
 	if err := c.createWeightedItems(ctx); err != nil {
 		return nil, fmt.Errorf("create collection %s: %w", c.getWeightsCollection(), err)
+	}
+	if err := c.createVectorCollection(ctx); err != nil {
+		return nil, fmt.Errorf("create collection %s: %w", c.getVectorCollection(), err)
 	}
 	if err := c.createViewers(ctx); err != nil {
 		return nil, fmt.Errorf("create collection %s: %w", c.getViewerCollection(), err)
@@ -119,6 +123,8 @@ func (c *Clients) Start(ctx context.Context) (stop func()) {
 	startClients(1, 3*readInterval, c.countEntities)
 	startClients(1, 3*readInterval, c.searchTitles)
 	startClients(1, hideInterval, c.hideItems)
+	startClients(1, vectorInterval, c.writeVector)
+	startClients(1, 3*readInterval, c.readSimilarPage)
 	return func() {
 		cancel()
 		clients.Wait()
