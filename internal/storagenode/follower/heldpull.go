@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	maxReplyBytes = 2 << 20
+	maxReplyBytes     = 2 << 20
+	typicalShardCount = 8 // Of a node. It only sizes buffers.
 	// maxDeferredBytes bounds the entries that wait for a viewer copy's next proof.
 	maxDeferredBytes = 256 << 10
 	// pullInterval separates the replies to a mirror that keeps up. A pull costs as much as applying dozens of entries.
@@ -108,9 +109,10 @@ func (o *Outbox) FinishPull(pull *HeldPull, source SourceState) ([]byte, error) 
 	if o.format == formatViewerCopy {
 		reply.heldTime = min(now.Sub(pull.receivedAt)*99/100, maxWaitTime) // The copy's clock may run slower.
 	}
-	isCopyDue := o.format == formatViewerCopy && !now.Before(pull.LatestAt)
+	// Early proofs in the reply for an immediate write save a pull of their own.
+	isCopyDue := o.format == formatViewerCopy && pull.LatestAt.Sub(now) < proofInterval/2
 	if pull.request.waitTime == 0 || isCopyDue || o.hasDropped(startIndex) {
-		reply.kind = replyProven
+		reply.kind, reply.proofs = replyProven, make([]shardProof, 0, typicalShardCount)
 		// Each vector is read last, so it covers the proof and the horizon.
 		for id, lag := range source.Lags() {
 			reply.proofs = append(reply.proofs, shardProof{id, lag, source.Horizon(id), source.Applied(id)})

@@ -19,12 +19,13 @@ const (
 
 // link is the state of a mirror's pulls from one full replica. Those of the home region are always open.
 type link struct {
-	node      shardmap.NodeID
-	openUntil time.Duration
-	cursor    cursor
-	pull      *Pull // In flight, or nil.
-	retryAt   time.Duration
-	failedAt  time.Duration // When the last pull was sent, if it has failed. Otherwise -1.
+	node       shardmap.NodeID
+	openUntil  time.Duration
+	cursor     cursor
+	pull       *Pull     // In flight, or nil.
+	spareReply pullReply // The memory of the last reply.
+	retryAt    time.Duration
+	failedAt   time.Duration // When the last pull was sent, if it has failed. Otherwise -1.
 	// needsSearch makes the next pull send the mirror's positions.
 	needsSearch bool
 	// proofsRequiredAt is the start of the newest fence that waits for the link, or -1.
@@ -111,6 +112,7 @@ func (m *Mirror) startPull(l *link, now time.Duration) *Pull {
 		}
 	}
 	l.pull = &Pull{From: l.node, Body: request.encode(), link: l, requestedAt: now, asksForProofs: request.waitTime == 0}
+	l.pull.reply, l.spareReply = l.spareReply, pullReply{}
 	return l.pull
 }
 

@@ -27,6 +27,7 @@ type Mirror struct {
 	assigned []*shardCopy               // The others, in ascending order.
 	links    []*link                    // To each home and remote of assigned.
 	fences   []*CopyFence
+	admitted []stream.Entry // The last result of admitEntries.
 	// readerExpiry is the end of a reader's lease, which covers all of its shards.
 	readerExpiry   time.Duration
 	isViewOutdated bool
@@ -157,7 +158,7 @@ func (m *Mirror) ReceiveReply(pull *Pull, now time.Duration) []stream.Entry {
 }
 
 func (m *Mirror) admitEntries(entries []pulledEntry, from shardmap.NodeID, now time.Duration) []stream.Entry {
-	admitted := make([]stream.Entry, 0, len(entries))
+	admitted := slices.Grow(m.admitted[:0], len(entries))
 	for _, entry := range entries {
 		switch state := m.shards[entry.Shard]; {
 		case state == nil:
@@ -168,6 +169,7 @@ func (m *Mirror) admitEntries(entries []pulledEntry, from shardmap.NodeID, now t
 			m.isViewOutdated = true
 		}
 	}
+	m.admitted = admitted
 	return admitted
 }
 
@@ -186,6 +188,7 @@ func (m *Mirror) FinishPull(pull *Pull, now time.Duration) (reclaims []Reclaim) 
 		return nil
 	}
 	l.pull, l.cursor, l.failedAt, l.needsSearch = nil, reply.next, -1, false
+	l.spareReply = *reply
 	provenAt := min(pull.requestedAt+reply.heldTime, now)
 	switch {
 	case reply.kind == replyPartial: // Only proofs show whether the outbox has dropped entries meanwhile.

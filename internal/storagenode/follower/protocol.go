@@ -45,7 +45,7 @@ type pullRequest struct {
 	format pullFormat
 	// cursor also acknowledges that the mirror has processed every earlier batch.
 	cursor
-	// waitTime is how long the source may wait for a batch. 0 asks for proofs, which a viewer copy also gets at the end of the wait.
+	// waitTime is how long the source may wait for a batch. 0 asks for proofs, which a viewer copy also gets near the end of the wait.
 	waitTime time.Duration
 
 	// The remaining fields exist only in formatViewerCopy.
