@@ -50,4 +50,5 @@ A read that restarted [kept the lists](bugs/restarted-read-keeps-copied-lists.md
 
 The first version sent all lookups of a failed node to its copy. In the routing model, with 3 nodes at 70% of capacity, that overloaded the copy's node:
 88.5% of the answers were complete with one node paused and 83.5% with one slow, against 100% without copies.
-That node now sheds lookups to another region while its calls wait 2 to 6 ms longer than the median node's, which gives 100% again. Hedges and distant regions are exempt.
+That node now sheds lookups to another region while its calls wait 2 to 6 ms longer than usual, which gives 100% again. Hedges and distant regions are exempt.
+"Usual" was first the median node, which of three is the copy's own when the third is slow: one seed in 18 then stayed at 82.6%. It is now the lower quartile.

@@ -21,7 +21,7 @@ const (
 	// copyRefusalTime is how long a copy is not asked for a shard that it did not serve.
 	copyRefusalTime = 250 * time.Millisecond
 	// All lookups of a failed node could overload the node with its copy. So that one takes a falling share of them while
-	// its calls wait between these times longer than those of the region's median node, if another region can take the rest.
+	// its calls wait between these times longer than usual in the region, if another region can take the rest.
 	minCopyQueueDelay = 2 * time.Millisecond
 	maxCopyQueueDelay = 6 * time.Millisecond
 )
@@ -31,7 +31,7 @@ type viewerCopies struct {
 	holders      []*Peer // Indexed by shard. An element is nil if the shard has no copy.
 	refused      shard.Set
 	refusedUntil time.Time
-	usualDelay   time.Duration // The median of the home nodes' meanDelay, or 0 if only one is reachable.
+	usualDelay   time.Duration // The lower quartile of the home nodes' meanDelay, or 0 if only one is reachable. Of three, the median may be the copy's node.
 }
 
 // assignViewerCopies follows the assignment of Tracker.peers.
@@ -53,7 +53,8 @@ func (c *viewerCopies) endTick(peers []*Peer) {
 		}
 	}
 	if c.usualDelay = 0; len(delays) > 1 {
-		c.usualDelay = findLowerMedian(delays)
+		slices.Sort(delays)
+		c.usualDelay = delays[(len(delays)-1)/4]
 	}
 }
 

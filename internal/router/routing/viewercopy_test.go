@@ -2,6 +2,7 @@ package routing
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -133,4 +134,11 @@ func TestRestartedReadForgetsCopiedLists(t *testing.T) {
 			t.Errorf("hasUnprovenFeeds=%t: the result is %+v", hasUnprovenFeeds, m.lastResult)
 		}
 	}
+}
+
+// With one slow node of three, the copy's node has the median delay. A queue there made the whole region look congested.
+func TestCopyShedsLookupsBesideASlowNode(t *testing.T) {
+	testCase := faultCases[slices.IndexFunc(faultCases, func(c faultCase) bool { return c.name == "slow-one-of-3" })]
+	during, after := testCase.runOnModel(newModel(t, 7, threeNodes, distantRoundTrips).addViewerCopies(3))
+	testCase.checkOutcomes(t, during, after)
 }
