@@ -130,11 +130,11 @@ func (n *node) startViewerCopy() {
 		Self: n.config.Self.ID, Transport: n.transport, Meta: n.meta.Cache(), Logger: n.logger,
 		StoreOptions: store.Options{Directory: filepath.Join(n.config.DataDirectory, viewerCopyDirectoryName), MemoryLimitBytes: n.readMemory().Limit},
 	}
-	hasCapacity := func() bool {
+	hasRoom := func(diskBytes int64) bool {
 		storage := n.replica.Load()
-		return storage == nil || !(*storage).Progress().LacksCapacity
+		return storage == nil || (*storage).(*storagenode.Node).HasRoomForViewerCopy(diskBytes)
 	}
-	n.viewerCopy = follower.StartViewerCopy(options, hasCapacity, n.registry)
+	n.viewerCopy = follower.StartViewerCopy(options, hasRoom, n.registry)
 	n.addCloser(n.viewerCopy.Close)
 }
 
@@ -152,7 +152,7 @@ func (n *node) startMembership(ctx context.Context) error {
 		options.Storage = *storage
 	}
 	if n.viewerCopy != nil {
-		options.ListUnservedCopies = n.viewerCopy.ListUnservedShards
+		options.ListUnservedCopies = n.viewerCopy.ListAwaitedShards
 	}
 	if n.router != nil {
 		options.ListAvoidedNodes = n.router.ListAvoidedNodes

@@ -1,8 +1,10 @@
 package server_test
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -138,4 +140,28 @@ func TestViewerCopyServesWhileItsNodeIsDown(t *testing.T) {
 		entries, err := os.ReadDir(copyDirectory)
 		return err == nil && len(entries) == 0
 	})
+}
+
+func TestViewerCopyGivesWayBeforeTheDiskIsFull(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{NodesPerRegion: 3, RoutersPerRegion: 1, ShardCount: copyShardCount, Network: "none", ServerArguments: []string{"--disk-limit-mib=64"}})
+	v := &viewerCopyTest{T: t, cluster: cluster, router: clustertest.NewClient(t, cluster, "a")}
+	_, err := v.router.PutSchema(t.Context(), "users", api.Schema{Fields: map[string]api.Field{"hidden": {Type: "set"}, "profile": {Type: "json"}}})
+	assertion.RequireNoError(t, err)
+	holder, _ := cluster.FindNode(copyNode)
+	hasCopy := func() bool {
+		entries, _ := os.ReadDir(filepath.Join(holder.DataDirectory, "viewers"))
+		return len(entries) > 0
+	}
+	assertion.WaitUntil(t, time.Minute, "the node has a copy", hasCopy)
+	random, content := rand.NewChaCha8([32]byte{}), make([]byte, 96<<10)
+	for number := 0; hasCopy(); number++ {
+		_, _ = random.Read(content) // It never fails.
+		op := api.Op{Collection: "users", ID: fmt.Sprint("u", number), Set: map[string]any{"profile": base64.StdEncoding.EncodeToString(content)}}
+		if shard.ForEntity([]byte(op.ID), copyShardCount) == 1 && v.router.Write(t.Context(), op) != nil { // The shard of the holder itself.
+			break
+		}
+	}
+	assertion.WaitUntil(t, time.Minute, "the copy is deleted", func() bool { return !hasCopy() })
+	v.stopViewerNode()
 }

@@ -72,3 +72,17 @@ func (c *capacity) checkRestore(id shard.ID) error {
 	}
 	return nil
 }
+
+// HasRoomForViewerCopy reports whether the node, with a viewer copy of diskBytes, is still some way from refusing new data.
+func (n *Node) HasRoomForViewerCopy(diskBytes int64) bool {
+	if n.options.DiskLimitBytes == 0 { // The copy has lowered the free space already.
+		diskBytes = 0
+	}
+	resources := *n.capacity.resources.Load()
+	return resources[0].hasSpareRoom(0) && resources[1].hasSpareRoom(diskBytes)
+}
+
+func (r *resource) hasSpareRoom(sizeBytes int64) bool {
+	const marginPercent = 2
+	return min(r.getHeadroom(), r.Usable-r.Used-r.mergeBytes)-sizeBytes > r.Usable/100*marginPercent
+}

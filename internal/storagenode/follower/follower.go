@@ -46,8 +46,6 @@ type Follower struct {
 	latestState   atomic.Pointer[meta.State]
 	appliedCount  atomic.Uint64
 	snapshotCount atomic.Uint64
-	// mayInstall reports whether the node has room for a snapshot.
-	mayInstall func() bool
 
 	// storeMutex orders the changes to the store other than the installation of a snapshot. It precedes mutex,
 	// which is never held during I/O, so that a slow disk delays no fence.
@@ -86,7 +84,7 @@ func Open(options Options) (*Follower, error) {
 
 func openFollower(options Options, selection Selection, state *meta.State) (_ *Follower, err error) {
 	f := &Follower{
-		options: options, selection: selection, uptime: uptime.Start(), mirror: NewMirror(options.Self, selection), mayInstall: func() bool { return true },
+		options: options, selection: selection, uptime: uptime.Start(), mirror: NewMirror(options.Self, selection),
 		snapshotSignal: make(chan struct{}, 1), stateSignal: make(chan struct{}, 1), failed: make(chan error, 1),
 	}
 	f.sourceTime.Store(&sourceTime{start: time.Now().Round(0)})

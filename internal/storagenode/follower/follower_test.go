@@ -155,7 +155,7 @@ func TestWriteReplyWaitsForReaderUntilItsLeaseEnds(t *testing.T) {
 
 func FuzzDecoders(f *testing.F) {
 	for _, format := range []pullFormat{formatReader, formatViewerCopy} {
-		f.Add((&pullRequest{format, cursor{1, 2}, time.Millisecond, 3, []shardPosition{{1, newProof(2).vector}}}).encode())
+		f.Add((&pullRequest{format, cursor{1, 2}, time.Millisecond, 3, []shardPosition{{1, newProof(2).vector}}, time.Second}).encode())
 		f.Add(new(newEntry(4)).appendTo((&pullReply{format: format, proofs: []shardProof{newProof(3)}}).encodeHeader(), format))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {

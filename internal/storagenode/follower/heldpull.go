@@ -142,7 +142,11 @@ func (o *Outbox) findStart(pull *HeldPull) uint64 {
 		positions[position.shard] = position.applied
 	}
 	o.mutex.Lock()
-	index, batches := o.firstIndex, slices.Clone(o.batches)
+	oldCount := 0
+	if request.searchedAge > 0 && request.outboxID != pull.outboxID {
+		oldCount, _ = slices.BinarySearchFunc(o.batches, pull.receivedAt.Add(-request.searchedAge), func(b batch, start time.Time) int { return b.appendedAt.Compare(start) })
+	}
+	index, batches := o.firstIndex+uint64(oldCount), slices.Clone(o.batches[oldCount:])
 	o.mutex.Unlock()
 	for _, searched := range batches {
 		if request.outboxID == pull.outboxID && index >= request.batchIndex || searched.continuesAny(positions) {

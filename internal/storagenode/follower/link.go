@@ -11,8 +11,9 @@ const (
 	// PullTimeout bounds one call.
 	PullTimeout       = 5 * time.Second
 	pullRetryInterval = 100 * time.Millisecond
-	// failoverDelay is how late a proof of home may be. The rest of the lease suffices for a pull from a distant region.
-	failoverDelay = 100 * time.Millisecond
+	// A proof of home may be late by between these times, depending on the distance of the nearest other region.
+	minFailoverDelay = 100 * time.Millisecond
+	maxFailoverDelay = 300 * time.Millisecond
 	// lingerTime keeps a link to another region open between fences, and while home flaps.
 	lingerTime = 2 * time.Second
 )
@@ -73,13 +74,19 @@ func (l *link) requireProofs(asOf, now time.Duration) {
 
 func (l *link) hasFailedSince(start time.Duration) bool { return l.failedAt >= start }
 
-// getOverdueTime returns when the link counts as silent unless it has brought further proofs.
-func (l *link) getOverdueTime() time.Duration { return l.nextProofAt + failoverDelay }
+// getOverdueTime returns when home counts as silent unless it has brought further proofs. The rest of the lease allows for a new
+// connection to another region, and a pull. An earlier time would add to the load of a node that is merely busy.
+func (m *Mirror) getOverdueTime(home *link) time.Duration {
+	if m.remoteRoundTrip == 0 {
+		return home.nextProofAt + minFailoverDelay
+	}
+	return home.nextProofAt + max(maxFailoverDelay-3*m.remoteRoundTrip, minFailoverDelay)
+}
 
 // isCurrentFor reports whether the link delivers current proofs for a shard, and all of its entries.
-func (l *link) isCurrentFor(id shard.ID, now time.Duration) bool {
+func (l *link) isCurrentFor(id shard.ID) bool {
 	_, hasGap := l.gapsSince[id]
-	return l.current.Contains(id) && !hasGap && now < l.getOverdueTime()
+	return l.current.Contains(id) && !hasGap
 }
 
 // getSearchDelay is longer once every gap has lasted, because a search reads the whole outbox.
@@ -106,14 +113,25 @@ func (m *Mirror) startPull(l *link, now time.Duration) *Pull {
 	if l.needsSearch || l.proofsRequiredAt >= 0 {
 		request.waitTime = 0
 	}
-	for _, state := range m.assigned {
-		if l.needsSearch && m.format == formatViewerCopy {
-			request.positions = append(request.positions, shardPosition{state.id, state.applied})
-		}
+	if l.needsSearch && m.format == formatViewerCopy {
+		request.positions, request.searchedAge = m.listPositions(l, now)
 	}
 	l.pull = &Pull{From: l.node, Body: request.encode(), link: l, requestedAt: now, asksForProofs: request.waitTime == 0}
 	l.pull.reply, l.spareReply = l.spareReply, pullReply{}
 	return l.pull
+}
+
+// listPositions also returns the age of the oldest entry that the copy may lack, or 0 if that is unknown. Too low an age only causes a gap, and so a further search.
+func (m *Mirror) listPositions(l *link, now time.Duration) (positions []shardPosition, searchedAge time.Duration) {
+	isKnown := len(l.gapsSince) == 0
+	for _, state := range m.assigned {
+		lag, isServing := state.lease.getLag(now)
+		positions, searchedAge, isKnown = append(positions, shardPosition{state.id, state.applied}), max(searchedAge, lag+time.Second), isKnown && isServing
+	}
+	if !isKnown {
+		return positions, 0
+	}
+	return positions, searchedAge
 }
 
 // FailPull records that pull has no usable reply.

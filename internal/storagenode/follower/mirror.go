@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -29,9 +30,11 @@ type Mirror struct {
 	fences   []*CopyFence
 	admitted []stream.Entry // The last result of admitEntries.
 	// readerExpiry is the end of a reader's lease, which covers all of its shards.
-	readerExpiry   time.Duration
-	isViewOutdated bool
-	wakeAt         time.Duration
+	readerExpiry time.Duration
+	// remoteRoundTrip is the shortest that a pull from another region has taken, or 0 before the first.
+	remoteRoundTrip time.Duration
+	isViewOutdated  bool
+	wakeAt          time.Duration
 }
 
 // Actions is what the driver does after an input, in this order.
@@ -140,8 +143,8 @@ func (m *Mirror) scheduleAdvance(at time.Duration) { m.wakeAt = min(m.wakeAt, at
 func (m *Mirror) openLinks(state *shardCopy, now time.Duration) {
 	home := m.findLink(state.home)
 	home.keepOpen(now)
-	if len(state.remotes) > 0 && home.isCurrentFor(state.id, now) {
-		m.scheduleAdvance(home.getOverdueTime())
+	if len(state.remotes) > 0 && home.isCurrentFor(state.id) && now < m.getOverdueTime(home) {
+		m.scheduleAdvance(m.getOverdueTime(home))
 		return
 	}
 	for _, node := range state.remotes {
@@ -190,6 +193,9 @@ func (m *Mirror) FinishPull(pull *Pull, now time.Duration) (reclaims []Reclaim) 
 	l.pull, l.cursor, l.failedAt, l.needsSearch = nil, reply.next, -1, false
 	l.spareReply = *reply
 	provenAt := min(pull.requestedAt+reply.heldTime, now)
+	if isRemote := !slices.ContainsFunc(m.assigned, func(state *shardCopy) bool { return state.home == l.node }); isRemote {
+		m.remoteRoundTrip = min(cmp.Or(m.remoteRoundTrip, PullTimeout), now-provenAt+1)
+	}
 	switch {
 	case reply.kind == replyPartial: // Only proofs show whether the outbox has dropped entries meanwhile.
 		l.nextProofAt = min(l.nextProofAt, now)

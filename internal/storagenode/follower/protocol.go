@@ -52,6 +52,8 @@ type pullRequest struct {
 	selectionKey uint64
 	// positions, if not empty, makes the reply start at the first batch that continues one of them, or at cursor if that is earlier.
 	positions []shardPosition
+	// searchedAge, unless it is 0, limits that search to the batches of at most this age.
+	searchedAge time.Duration
 }
 
 type shardPosition struct {
@@ -120,7 +122,7 @@ func (r *pullRequest) encode() []byte {
 	if r.format == formatReader {
 		return buffer
 	}
-	buffer = codec.AppendUvarint(codec.AppendUint64(buffer, r.selectionKey), len(r.positions))
+	buffer = codec.AppendUvarint(codec.AppendVarint(codec.AppendUint64(buffer, r.selectionKey), r.searchedAge), len(r.positions))
 	for _, position := range r.positions {
 		buffer = position.applied.AppendTo(codec.AppendUvarint(buffer, position.shard))
 	}
@@ -132,7 +134,7 @@ func decodePullRequest(body []byte) (request pullRequest, _ error) {
 	request.format, request.cursor = readCursor(reader)
 	request.waitTime = time.Duration(reader.Bounded(int(maxWaitTime)))
 	if request.format == formatViewerCopy {
-		request.selectionKey = reader.Uint64()
+		request.selectionKey, request.searchedAge = reader.Uint64(), time.Duration(reader.Varint())
 		for range reader.Count(2) {
 			request.positions = append(request.positions, shardPosition{shard.ReadID(reader), stream.ReadVector(reader)})
 		}

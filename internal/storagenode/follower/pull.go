@@ -17,12 +17,7 @@ import (
 	"github.com/feeddb/feeddb/internal/storagenode"
 )
 
-const (
-	snapshotRetryInterval = time.Second
-	capacityRetryInterval = 30 * time.Second
-)
-
-var errNoCapacity = errors.New("the node's memory or disk is nearly full")
+const snapshotRetryInterval = time.Second
 
 func (f *Follower) runPull(pull *Pull) {
 	concurrency.GrowStack()
@@ -129,28 +124,19 @@ func (f *Follower) runSnapshots() {
 		concurrency.TrySend(f.stateSignal) // The shard may have left the mirror meanwhile.
 		if err != nil && f.ctx.Err() == nil {
 			f.options.Logger.Warn("cannot copy a shard to the mirror", "shard", id, "source", source, "error", err)
-			delay := snapshotRetryInterval
-			if errors.Is(err, errNoCapacity) {
-				delay = capacityRetryInterval
-			}
-			concurrency.Sleep(f.ctx, delay)
+			concurrency.Sleep(f.ctx, snapshotRetryInterval)
 		}
 	}
 }
 
 func (f *Follower) installSnapshot(id shard.ID, source shardmap.NodeID) error {
-	var err error
-	if f.mayInstall() {
-		reader, writer := io.Pipe()
-		f.goroutines.Go(func() {
-			_, err := storagenode.DownloadSnapshot(f.ctx, f.options.Transport, source, id, f.selection.Collections, writer)
-			writer.CloseWithError(err)
-		})
-		_, err = f.store.InstallSnapshot(id, reader)
-		reader.Close()
-	} else if err = errNoCapacity; len(f.store.Applied(id)) > 0 { // It would keep purged entities.
-		err = errors.Join(err, f.store.DropShard(id))
-	}
+	reader, writer := io.Pipe()
+	f.goroutines.Go(func() {
+		_, err := storagenode.DownloadSnapshot(f.ctx, f.options.Transport, source, id, f.selection.Collections, writer)
+		writer.CloseWithError(err)
+	})
+	_, err := f.store.InstallSnapshot(id, reader)
+	reader.Close()
 	if err == nil {
 		f.snapshotCount.Add(1)
 	}

@@ -22,15 +22,23 @@ import (
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
 
-// reopenDelay follows a failure of the copy's store.
-const reopenDelay = 10 * time.Second
+const (
+	// reopenDelay follows a failure of the copy's store.
+	reopenDelay = 10 * time.Second
+	// A copy that has given way is made again after roomRetryDelay, so that one which does not fit costs its source few snapshots.
+	roomRetryDelay    = 10 * time.Minute
+	roomCheckInterval = 2 * time.Second
+)
+
+var errNoRoom = errors.New("the node's memory or disk is nearly full")
 
 // ViewerCopy runs a Follower on a storage node while that has log replicas and some collection has viewers.
-// All of its data can be copied again, so no failure of it stops the node. It is safe for concurrent use.
+// All of its data can be copied again, so no failure of it stops the node, and it is deleted before it makes the node refuse writes. It is safe for concurrent use.
 type ViewerCopy struct {
 	// options.StoreOptions.Directory holds one store, which is named after its Selection.
 	options     Options
-	hasCapacity func() bool
+	hasRoom     func(diskBytes int64) bool
+	hasGivenWay atomic.Bool
 	current     atomic.Pointer[Follower]
 	latestState atomic.Pointer[meta.State]
 	stateSignal chan struct{}
@@ -43,8 +51,8 @@ type ViewerCopy struct {
 }
 
 // StartViewerCopy answers fences at once, and opens the copy in the background. It uses only the Directory and the MemoryLimitBytes of options.StoreOptions.
-// The copy installs snapshots only while hasCapacity reports that the node has room.
-func StartViewerCopy(options Options, hasCapacity func() bool, registry prometheus.Registerer) *ViewerCopy {
+// hasRoom reports whether the node can keep a copy that has diskBytes.
+func StartViewerCopy(options Options, hasRoom func(diskBytes int64) bool, registry prometheus.Registerer) *ViewerCopy {
 	memoryBytes := options.StoreOptions.MemoryLimitBytes
 	options.StoreOptions = store.Options{ // The copy answers few lookups while its source is well, so its sets stay on disk.
 		Directory: options.StoreOptions.Directory, MemoryLimitBytes: memoryBytes / 8,
@@ -52,7 +60,7 @@ func StartViewerCopy(options Options, hasCapacity func() bool, registry promethe
 		IdentityCacheBytes: limitToShare(8<<20, memoryBytes, 256), BlockCacheBytes: limitToShare(8<<20, memoryBytes, 256),
 	}
 	options.Logger = options.Logger.With("store", "viewer copy")
-	c := &ViewerCopy{options: options, hasCapacity: hasCapacity, stateSignal: make(chan struct{}, 1)}
+	c := &ViewerCopy{options: options, hasRoom: hasRoom, stateSignal: make(chan struct{}, 1)}
 	c.registerMetrics(promauto.With(registry))
 	options.Meta.Subscribe(func(state *meta.State) {
 		c.latestState.Store(state)
@@ -74,11 +82,17 @@ func (c *ViewerCopy) UseIdleTime(duration time.Duration) {
 
 func (c *ViewerCopy) run(ctx context.Context) {
 	for waitForSignal(ctx, c.stateSignal) {
-		if err := c.followSelection(ctx); err != nil {
-			c.options.Logger.Error("the viewer copy has failed, and will be opened again", "error", err, "delay", reopenDelay)
-			concurrency.Sleep(ctx, reopenDelay)
-			concurrency.TrySend(c.stateSignal)
+		err, delay := c.followSelection(ctx), reopenDelay
+		if err == nil {
+			continue
 		}
+		if errors.Is(err, errNoRoom) {
+			c.hasGivenWay.Store(true)
+			err, delay = errors.Join(err, os.RemoveAll(c.options.StoreOptions.Directory)), roomRetryDelay
+		}
+		c.options.Logger.Error("the viewer copy has stopped, and will be opened again", "error", err, "delay", delay)
+		concurrency.Sleep(ctx, delay)
+		concurrency.TrySend(c.stateSignal)
 	}
 }
 
@@ -98,19 +112,26 @@ func (c *ViewerCopy) followSelection(ctx context.Context) (err error) {
 	if err := removeOtherEntries(options.StoreOptions.Directory, name); err != nil || selection.IsEmpty() {
 		return err
 	}
+	if !c.hasRoom(0) {
+		return errNoRoom
+	}
+	c.hasGivenWay.Store(false)
 	options.StoreOptions.Directory = filepath.Join(options.StoreOptions.Directory, name)
 	follower, err := openFollower(options, selection, state)
 	if err != nil {
 		return err
 	}
-	follower.mayInstall = c.hasCapacity
 	follower.start()
 	c.current.Store(follower)
 	for err == nil && ctx.Err() == nil && c.selectCollections(state) == selection {
-		follower.announceState(state)
 		select {
 		case <-c.stateSignal:
 			state = c.latestState.Load()
+			follower.announceState(state)
+		case <-time.After(concurrency.UntilNextTick(roomCheckInterval)):
+			if _, diskBytes, _ := follower.store.MeasureSpace(); !c.hasRoom(diskBytes) {
+				err = errNoRoom
+			}
 		case err = <-follower.Failed():
 		case <-ctx.Done():
 		}
@@ -175,8 +196,16 @@ func (f *Follower) getViewerLag(id shard.ID) (lag time.Duration, isServing bool)
 	return lag, isServing && f.store.Err() == nil && !f.store.HasEarlyEvictions(f.Now())
 }
 
-// ListUnservedShards returns those that the node should copy, but for which it answers no lookup.
-func (c *ViewerCopy) ListUnservedShards() (unserved shard.Set) {
+// ListAwaitedShards returns the unserved shards, unless the copy has given way. A full node could otherwise keep its neighbour from restarting.
+func (c *ViewerCopy) ListAwaitedShards() shard.Set {
+	if c.hasGivenWay.Load() {
+		return shard.Set{}
+	}
+	return c.listUnservedShards()
+}
+
+// listUnservedShards returns those that the node should copy, but for which it answers no lookup.
+func (c *ViewerCopy) listUnservedShards() (unserved shard.Set) {
 	state, follower := c.latestState.Load(), c.current.Load()
 	selection := c.selectCollections(state)
 	if !selection.IsEmpty() {
@@ -207,7 +236,7 @@ func (c *ViewerCopy) registerMetrics(metrics promauto.Factory) {
 	addCounter("feeddb_viewer_copy_snapshots_total", "Shards that the viewer copy has copied whole.", &c.pastSnapshotCount, func(f *Follower) *atomic.Uint64 { return &f.snapshotCount })
 	c.fences = metrics.NewCounter(prometheus.CounterOpts{Name: "feeddb_viewer_copy_fences_total", Help: "Immediate writes for which a router had to call the viewer copy."})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "feeddb_viewer_copy_unserved_shards", Help: "Shards of which the node should copy the viewers, but is not current."},
-		func() float64 { return float64(c.ListUnservedShards().Len()) })
+		func() float64 { return float64(c.listUnservedShards().Len()) })
 }
 
 // Close stops the copy, and saves its store.
