@@ -1,40 +1,6 @@
 package offheap
 
-import (
-	"slices"
-	"sync/atomic"
-	"time"
-	"unsafe"
-
-	"github.com/feeddb/feeddb/internal/base/concurrency"
-)
-
-const (
-	populationStepBytes = 64 << 10
-	smallPageDuration   = 10 * time.Second
-)
-
-var smallPageDeadline atomic.Pointer[time.Time]
-
-// PreferSmallPages gives small pages to the buffers that the process allocates during smallPageDuration.
-// Huge pages are faster to fill and to read, but populating one delays every mmap of the process.
-func PreferSmallPages() { smallPageDeadline.Store(new(time.Now().Add(smallPageDuration))) }
-
-// mapPopulated is Map for memory that is about to be used whole. A page that is read before it is written
-// would fault twice, and the second fault interrupts every core of the process.
-func mapPopulated(size int, prefersHugePages bool) []byte {
-	mapping, stepBytes := Map(size), populationStepBytes
-	if deadline := smallPageDeadline.Load(); prefersHugePages || deadline == nil || time.Now().After(*deadline) {
-		AdviseHugePages(mapping)
-		stepBytes = hugePageBytes
-	}
-	var yielder concurrency.Yielder
-	for pages := range slices.Chunk(mapping, stepBytes) {
-		populatePages(pages)
-		yielder.Advance(len(pages))
-	}
-	return mapping
-}
+import "unsafe"
 
 // Buffer is a slice of a pointer-free type. A small one is on the Go heap. The zero value is empty.
 type Buffer[T any] struct {
@@ -45,19 +11,19 @@ type Buffer[T any] struct {
 // NewBuffer returns a buffer of length zero values.
 func NewBuffer[T any](length int) Buffer[T] { return newBuffer[T](length, false) }
 
-// NewHugeBuffer is NewBuffer for memory that searches read at random. A large one has huge pages even after PreferSmallPages.
+// NewHugeBuffer is NewBuffer for memory that searches read at random. A large one has huge pages whatever ReportSearches says.
 func NewHugeBuffer[T any](length int) Buffer[T] {
 	var item T
 	return newBuffer[T](length, length*int(unsafe.Sizeof(item)) >= 2*hugePageBytes)
 }
 
-func newBuffer[T any](length int, prefersHugePages bool) Buffer[T] {
+func newBuffer[T any](length int, requiresHugePages bool) Buffer[T] {
 	var item T
 	size := length * int(unsafe.Sizeof(item))
 	if size < minMappedBytes {
 		return Buffer[T]{Items: make([]T, length)}
 	}
-	mapping := mapPopulated(size, prefersHugePages)
+	mapping := mapPopulated(size, requiresHugePages)
 	return Buffer[T]{Items: unsafe.Slice((*T)(unsafe.Pointer(&mapping[0])), length), mapping: mapping}
 }
 

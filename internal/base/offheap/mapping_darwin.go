@@ -9,6 +9,8 @@ import (
 // AdviseHugePages asks the kernel to back a result of Map with huge pages, which only Linux does.
 func AdviseHugePages([]byte) {}
 
+func adviseSmallPages([]byte) {}
+
 func populatePages([]byte) {}
 
 func allocateBlocks(file *os.File, size int64) error {

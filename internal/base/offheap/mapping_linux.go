@@ -11,6 +11,8 @@ func AdviseHugePages(mapping []byte) {
 	_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE) // Fails on a kernel without transparent huge pages.
 }
 
+func adviseSmallPages(pages []byte) { _ = unix.Madvise(pages, unix.MADV_NOHUGEPAGE) }
+
 // populatePages faults in pages. It changes no content, so it is harmless if they have been unmapped.
 func populatePages(pages []byte) {
 	_ = unix.Madvise(pages, unix.MADV_POPULATE_WRITE) // Fails before Linux 5.14.

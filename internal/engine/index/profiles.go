@@ -26,6 +26,8 @@ const (
 	// Without a fallback, up to maxLongScans searches at a time attempt to scan more, if they have minScanTimePerEntity.
 	maxLongScans         = 2
 	minScanTimePerEntity = 20 * time.Nanosecond
+	// From minHugePageEntities on, a search spends a third of its time on walking the tables of small pages.
+	minHugePageEntities = 2_000_000
 	// profileRetention is how long a definition that the schema no longer has stays indexed after its
 	// last use. Routers ask for it until every node has indexed its replacement.
 	profileRetention = time.Minute
@@ -66,7 +68,7 @@ func (x *Index) findRanking(definition *schema.RankProfile) *indexedProfile {
 	}
 	if !profile.wasUsed.Load() {
 		profile.wasUsed.Store(true)
-		offheap.PreferSmallPages()
+		offheap.ReportSearches(x.Len() >= minHugePageEntities)
 	}
 	return profile
 }
