@@ -13,8 +13,10 @@ import (
 
 const (
 	maxListedFilters = 8
-	// A filter is dropped after this many calls of Maintain without a search, or sooner if it has no list.
-	maxListedIdleCount, maxUnlistedIdleCount = 600, 4
+	// A filter is dropped after maxIdleCount calls of Maintain without a search.
+	maxIdleCount = 600
+	// Another filter may replace it after minUnlistedIdleCount, or after minListedIdleCount if it has lists.
+	minUnlistedIdleCount, minListedIdleCount = 3, 60
 	// listedRankNanoseconds is the time that searches must lose for each rank of a segment before it gets a list. It is half of the cost.
 	listedRankNanoseconds = 20
 	// refreshCostFactor makes the replacement of a list rarer than its first build.
@@ -57,7 +59,7 @@ type listedFilters struct {
 	filters       [maxListedFilters]atomic.Pointer[ListedFilter]
 	watchedRanges atomic.Pointer[[]CounterRange] // Of all filters that have lists, or are about to.
 	isBuilding    atomic.Bool
-	mutex         sync.Mutex // Guards buildCount, removals from filters, and stores to watchedRanges and ListedFilter.lists.
+	mutex         sync.Mutex // Guards buildCount, and stores to filters, watchedRanges and ListedFilter.lists.
 	buildCount    int
 }
 
@@ -84,10 +86,30 @@ func (r *Ranking) FindListedFilter(key []byte) *ListedFilter {
 
 // AddListedFilter starts to account for a filter, if there is room. ranges has all of its conditions on counters.
 func (r *Ranking) AddListedFilter(key []byte, ranges []CounterRange) {
-	added := &ListedFilter{Key: string(key), ranges: ranges}
-	for index := 0; index < maxListedFilters && r.FindListedFilter(key) == nil; index++ {
-		r.listed.filters[index].CompareAndSwap(nil, added)
+	l := &r.listed
+	if !l.mutex.TryLock() { // The caller is a search.
+		return
 	}
+	defer l.mutex.Unlock()
+	if position := l.findVacancy(); position != nil && r.FindListedFilter(key) == nil {
+		position.Store(&ListedFilter{Key: string(key), ranges: ranges})
+		l.updateWatchedRanges()
+	}
+}
+
+// findVacancy returns a free element of filters, or else one whose filter is idle, or nil.
+func (l *listedFilters) findVacancy() (idle *atomic.Pointer[ListedFilter]) {
+	for index := range l.filters {
+		switch filter := l.filters[index].Load(); {
+		case filter == nil:
+			return &l.filters[index]
+		case filter.lists.Load() == nil && filter.idleCount.Load() >= minUnlistedIdleCount:
+			idle = &l.filters[index]
+		case idle == nil && filter.idleCount.Load() >= minListedIdleCount:
+			idle = &l.filters[index]
+		}
+	}
+	return idle
 }
 
 // FindList returns a list that has all current entries of target that pass, if there is one. It may be empty.
@@ -207,8 +229,7 @@ func (r *Ranking) maintainListedFilters() {
 		if filter == nil {
 			continue
 		}
-		lists, idleCount := filter.lists.Load(), filter.idleCount.Add(1)
-		if idleCount > maxListedIdleCount || (lists == nil && idleCount > maxUnlistedIdleCount) {
+		if lists := filter.lists.Load(); filter.idleCount.Add(1) > maxIdleCount {
 			l.filters[index].Store(nil)
 			l.updateWatchedRanges()
 		} else if lists != nil {
