@@ -3,6 +3,7 @@ package ranking
 import (
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/base/offheap"
@@ -17,7 +18,8 @@ const (
 	// maxRisingEntries is the size of the largest build in which rising entities keep their headroom.
 	maxRisingEntries = 1 << 15
 	// batchLength is the number of entities whose cache misses are overlapped.
-	batchLength = 64
+	batchLength     = 64
+	maxMovedEntries = 1 << 14
 )
 
 // Build adds the existing entities, on all processors.
@@ -153,25 +155,56 @@ func (b *build) collect(count int, generation Generation, getEntry func(index in
 	b.generation = max(b.generation, generation)
 	b.entries.Reserve(count)
 	unfiltered := b.entries.Items[len(b.entries.Items):][:count]
+	parts := make([]struct {
+		current []buildEntry
+		weight  int
+	}, b.parallelism)
+	var workers sync.WaitGroup
+	for index := range parts {
+		first, end := count*index/len(parts), count*(index+1)/len(parts)
+		scorePart := func() {
+			parts[index].current, parts[index].weight = b.scoreEntries(unfiltered[first:end], func(offset int) (uint32, Sequence) { return getEntry(first + offset) })
+		}
+		if end < count {
+			workers.Go(scorePart)
+		} else {
+			scorePart()
+		}
+	}
+	workers.Wait()
 	var yielder concurrency.Yielder
-	for index := range unfiltered {
-		unfiltered[index].taggedSlot, _ = getEntry(index)
+	for _, part := range parts {
+		for entries := range slices.Chunk(part.current, maxMovedEntries) { // A copy cannot be preempted.
+			b.entries.Items = append(b.entries.Items, entries...)
+			yielder.Advance(len(entries) / 8)
+		}
+		b.totalWeight += part.weight
+	}
+}
+
+// scoreEntries returns, in the memory of entries, those of getEntry that are current, and their weight.
+func (r *Ranking) scoreEntries(entries []buildEntry, getEntry func(index int) (taggedSlot uint32, last Sequence)) (current []buildEntry, weight int) {
+	var yielder concurrency.Yielder
+	for index := range entries {
+		entries[index].taggedSlot, _ = getEntry(index)
 		yielder.Advance(1)
 	}
 	var row entity.Row
-	b.forEachBatch(unfiltered, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
+	current = entries[:0]
+	r.forEachBatch(entries, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
 		for index, entry := range batch {
-			if _, last := getEntry(start + index); b.LoadSequence(entry.slot()) > last || !layout.ReadRow(entry.slot(), &row) {
+			if _, last := getEntry(start + index); r.LoadSequence(entry.slot()) > last || !layout.ReadRow(entry.slot(), &row) {
 				continue
 			}
-			sum := b.Sum(row.Words)
+			sum := r.Sum(row.Words)
 			if entry.taggedSlot&risingFlag != 0 {
-				sum = b.addHeadroom(sum, row.Words)
+				sum = r.addHeadroom(sum, row.Words)
 			}
-			entry.key, entry.weight = encodeScore(b.Score(sum, &row)), uint32(computeWeight(layout, row.Record))
-			b.entries.Items, b.totalWeight = append(b.entries.Items, entry), b.totalWeight+int(entry.weight)
+			entry.key, entry.weight = encodeScore(r.Score(sum, &row)), uint32(computeWeight(layout, row.Record))
+			current, weight = append(current, entry), weight+int(entry.weight)
 		}
 	})
+	return current, weight
 }
 
 // finish builds and publishes the segments. It returns false if the ranking was closed first.
