@@ -62,6 +62,13 @@ func listQueryScenarios() []scenario {
 			return s.workload.DrawCommonSearchQuery, nil
 		}),
 		newQueryScenario("unproven-search", "the searches that have less than a page of matches in a top tier", prepareUnprovenSearches),
+		newQueryScenario("counted-search", "a standard search with the number of its matches", func(_ context.Context, s *session) (drawQueryFunc, error) {
+			return func(random *workload.Random) workload.Query {
+				query := s.workload.DrawSearchQuery(random)
+				query.IsCounted = true
+				return query
+			}, nil
+		}),
 		newQueryScenario("few-views", "a feed of items with fewer than 10 views", changeFeed(func(_ *session, _ *workload.Random, query *workload.Query) {
 			query.ViewLimit = 10
 		})),

@@ -40,7 +40,7 @@ func TestSweepOnCluster(t *testing.T) {
 	assertion.RequireNoError(t, err)
 	defer cluster.Close()
 	var output strings.Builder
-	scenarios := []string{"candidates", "rare-topics", "many-filters", "hashtag-page", "common-words", "few-views", "hidden-gems", "viral-upload", "trends", "following", "creator-page", "eight-profiles"}
+	scenarios := []string{"candidates", "rare-topics", "many-filters", "hashtag-page", "common-words", "counted-search", "few-views", "hidden-gems", "viral-upload", "trends", "following", "creator-page", "eight-profiles"}
 	report, err := Run(t.Context(), cluster, Options{
 		Seed: 1, ItemCount: 2000, Rates: []float64{60}, Scenarios: scenarios, Sweep: true, Duration: 500 * time.Millisecond, Output: &output, Progress: io.Discard,
 	})

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -155,7 +156,7 @@ func (s *session) verifyQueries(ctx context.Context, result *Verification) error
 			return err
 		}
 		if attempt.answerErr == nil {
-			attempt.answerErr = s.checkSettledPage(&attempt.query, &attempt.answer, result)
+			attempt.answerErr = errors.Join(s.checkSettledPage(&attempt.query, &attempt.answer, result), s.history.CheckCount(&attempt.query, &attempt.answer))
 		}
 		result.recordError(&result.WrongQueries, attempt.answerErr)
 		if attempt.answerErr == nil {

@@ -31,6 +31,7 @@ type Answer struct {
 	StaleShards                     []int
 	Reasons                         []string
 	TookMs, MaxLagMs                float64
+	Count                           Count
 	NextCursor                      []byte // It may alias the decoded body.
 	Explain                         []byte // The JSON of a traced query's calls. It aliases the decoded body.
 }

@@ -50,6 +50,8 @@ func (a *Answer) DecodeJSON(body []byte) error {
 			a.TookMs = s.readFloat()
 		case "max_lag_ms":
 			a.MaxLagMs = s.readFloat()
+		case "count":
+			a.Count = s.readCount()
 		case "explain":
 			start := s.offset
 			s.skipValue()

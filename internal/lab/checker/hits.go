@@ -47,6 +47,9 @@ func (h *History) CheckAnswer(query *workload.Query, answer *Answer, requireSett
 	if err := checkSimilarityFlags(query, answer); err != nil {
 		return err
 	}
+	if err := checkCountFormat(query, answer); err != nil {
+		return err
+	}
 	var returned indexFilter
 	if err := checkOrder(query, answer.Hits, &returned); err != nil {
 		return err

@@ -165,6 +165,9 @@ func (w *Workload) AppendQueryJSON(buffer []byte, query *Query) []byte {
 		buffer = AppendID(appendStrings(buffer, `"viewer":{"collection":"`, w.ViewerCollection, `","id":"`), ViewerPrefix, query.Viewer)
 		buffer = appendExclusions(append(buffer, `"},`...), query.Page)
 	}
+	if query.IsCounted {
+		buffer = append(buffer, `"count":true,`...)
+	}
 	if query.IsTraced {
 		buffer = append(buffer, `"explain":true,`...)
 	}

@@ -60,6 +60,8 @@ type Query struct {
 	Profile *Profile
 	// IsTraced asks for the calls to storage nodes.
 	IsTraced bool
+	// IsCounted asks for the number of matches of a QuerySearch.
+	IsCounted bool
 }
 
 // Restrictions are the conditions that only off-standard queries have.
