@@ -25,7 +25,7 @@ var (
 	scrolledPageCount = flag.Int("pages", 4, "pages of a scroll, of which each For You query of BenchmarkDense asks for one")
 	denseQueryCount   = flag.Int("queries", 1000, "distinct queries of each case of BenchmarkDense")
 	warmupTime        = flag.Duration("warmup", time.Second, "time for which BenchmarkDense runs each case before it measures")
-	isSearched        = flag.Bool("searched", false, "search the node of BenchmarkDense while it is filled, which decides the size of its pages")
+	isSearched        = flag.Bool("searched", false, "with -live, search the node of BenchmarkDense while it is filled, which decides the size of its pages")
 	hasRate           = flag.Bool("rate", true, "give the node of BenchmarkDense the rate profile, which its For You pages need")
 )
 
