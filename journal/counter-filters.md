@@ -45,3 +45,30 @@ of slots have ever had a 0, so it scanned a whole bitmap, in 2.9 ms.
 on a busy machine gave a median of 1,084 µs instead of 1,338, and a worst of 1,257 instead of 1,400. The p99 fell from 3.0 to 2.5 ms. With 62.5 million items it was 6.3 ms before, so it is probably still just above 5 ms.
 
 A bitmap in the order of ranks, valid until a counter next falls across the threshold, would remove those probes. It was not built.
+
+## Lists for repeated filters
+
+On a real node at 500 queries a second, `views < 10` was still 98.3% good with a p99 of 25 ms, because 2 ms of CPU each filled a core. `exists` and `any` with rare matches read every row.
+
+| Option | Outcome |
+|---|---|
+| The lowest value of each counter for each 64 ranks | Not built. It helps only upper limits, and `likes >= 20` is a lower one |
+| A bitmap of the ranks for each counter and threshold, in every segment | Not built. It is 2 bytes an item for each counter and profile, and every crossing needs a new entry, whether or not any query filters |
+| A cache of pages | Not built. Each viewer has another page |
+| **A list for each set of filters that searches have lost time to** | Only the limits in use cause new entries, they are exact, and the same code serves `exists` and `any` |
+
+CPU µs of `BenchmarkDense` after its warm-up. The first two columns are the median and the worst of three runs of each build, side by side on a busy machine, with equal checksums of the answers.
+
+| Filter of a feed | 10 million items, before | After | 30 million imported items, after, one run: mean; p99 |
+|---|---|---|---|
+| `views < 10` | 255; 342 | 17; 17 | 32; 83 |
+| `views < 100`, `likes >= 20` | 351; 366 | 3.3; 3.4 | 3.9; 6 |
+| `views >= 100,000` | 160; 176 | 18; 19 | 20; 53 |
+| No item lacks the caption that `"exists": false` tests | | | 5.5; 11 |
+| `any` of two counters that few items reach | | | 18; 59 |
+
+In real processes with 6 million items, on four shared cores at 500 queries a second for each node, `few-views` and `hidden-gems` were 100% good in one run, and the former's p99 on the node was 0.5 ms.
+
+A wrong guess: with the lists built, a rare `exists` still read every row. Its head had grown to hold all entries, and knows no list. A search now skips the head if its lists have under a sixteenth of the ranks.
+
+What stands in the way: the first queries with a new filter cost what they did, until they have lost about 1.2 s on a node with 62 million items. So does a limit that changes with each query.

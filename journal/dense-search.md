@@ -115,3 +115,20 @@ The index alone takes 20 to 40 µs at that size.
 
 So the gap is explained and not closed. The target of 60 µs leaves about 20 for the search, and with 62.5 million items it takes 30 to 60.
 Huge pages under load would gain a third, but populating one [can stall a node for 30 ms](page-faults.md). Trying them until one is slow, and advancing the cursors of all segments together, are the next things to build.
+
+## Where 342 µs went
+
+A later run with 62.5 million items gave a median of 50 µs on the node and 342 µs of its CPU. This is one run with 6 million items, at the same 500 searches a second, with all processes on four shared cores.
+
+| Part | µs | Evidence |
+|---|---|---|
+| A call that finds nothing | 106 | `hidden-gems`, whose lists are empty, takes 4 µs in the index and 106 on the node. It is a wakeup, a read, TLS and a write for each call |
+| The search | 38 | The profile |
+| An image of the indexes that followed the load | 52 | The profile. It takes a third of a core, for 146 s at full size, which is up to 670 µs a search at this rate |
+| In all | 201 | |
+
+So the figure was mostly not the search. A sweep now waits for the load's background work, although an image can still start later. The cost of a call does not fall with the search's,
+and a node of a large region does not pay it: its calls arrive in [frames](read-batches.md), which a region of one node does not use. **60 µs cannot be shown by this benchmark at 500 a second.**
+
+The index alone took a mean of 44 µs, with a p99 of 150, for 62.5 million imported items in 15 segments after two minutes of the peak's writes (one run, busy machine).
+22% of that is the prefetches of dictionaries and lists, which wait for page walks, 19% the signatures, and 25% the probes of other lists.
