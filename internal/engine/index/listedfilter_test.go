@@ -37,3 +37,23 @@ func TestRepeatedFiltersGetListsThatFollowWrites(t *testing.T) {
 		}
 	}
 }
+
+// Each round has a new filter, so its writes overlap the registration of the filter's range and the builds of its lists.
+func TestCounterThatEntersAFilterDuringABuildIsFound(t *testing.T) {
+	t.Parallel()
+	const writeCount = 150
+	g := newLargeSegment(t)
+	hides := g.findField("hides")
+	for round := range int64(6) {
+		value := 1_000_000 + round
+		filter := query.Condition{Operator: query.OperatorAny, Alternatives: [][]query.Condition{{g.newRangeCondition("hides", value, value)}}}
+		plan := &query.Plan{Profile: *g.collection.FindProfile("top"), Filters: []query.Condition{filter}}
+		for step := range writeCount {
+			id := fmt.Sprint("v", step*largeSegmentEntities/writeCount+int(round))
+			g.addToCounters(id, Delta{hides, value - g.getValue(g.entities[id], hides).Int64()})
+			if hits, err := searchIndex(g.index, plan, g.newScope(writeCount)); err != nil || len(hits) != step+1 {
+				t.Fatalf("round %d: %d hits and error %v after %d entities have entered the filter", round, len(hits), err, step+1)
+			}
+		}
+	}
+}
