@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/base/prefetch"
+	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/router/routing"
 	"github.com/feeddb/feeddb/internal/rpc/eventloop"
@@ -15,16 +17,19 @@ import (
 // delegatedRead holds the outcomes of the calls that a batch makes for one read, until the read adopts them.
 // After that it forwards the remaining ones to the read's mailbox. It is reused once it is adopted and has all outcomes.
 //
-// An empty reply only fills a slot. If all calls succeed, the read adopts all empty replies as one call,
-// so the cost of a scatter follows the nodes that have hits.
+// A plain reply, which storageapi.QueryReply.IsPlain defines, only fills a slot and adds its hits to hitData. If all replies
+// are plain, the read adopts them as one call with the merged hits. Otherwise it does so with those that are empty.
 type delegatedRead struct {
 	routing.Delegation
 	query []byte // An encoded storageapi.FramedQuery.
 	task  *eventloop.Task
+	// mergesHits is set if the best hits of the replies are the best of all. Otherwise a slot holds no hits.
+	mergesHits bool
 
 	mutex        sync.Mutex
 	slots        []callSlot // Indexed like Routes.
-	pendingCount int        // Of the slots without an outcome.
+	hitData      []byte
+	pendingCount int // Of the slots without an outcome.
 	state        delegationState
 }
 
@@ -39,12 +44,25 @@ const (
 // callSlot is the state of one delegated call.
 type callSlot struct {
 	finishedAt time.Time // Zero until there is an outcome.
-	empty      storageapi.EmptyReply
-	// call has the outcome, unless that is empty. Once the read is adopted, it is the call that awaits the outcome.
+	// A plain reply is summary, and hitCount hits from hitsStart to hitsEnd in delegatedRead.hitData.
+	summary                      storageapi.EmptyReply
+	hitCount, hitsStart, hitsEnd int32
+	// call has the outcome, unless that is a plain reply. Once the read is adopted, it is the call that awaits the outcome.
 	call *readCall
 }
 
-func (s *callSlot) hasEmptyReply() bool { return s.call == nil && !s.finishedAt.IsZero() }
+func (s *callSlot) hasPlainReply() bool { return s.call == nil && !s.finishedAt.IsZero() }
+
+func (r *delegatedRead) getHits(slot *callSlot) query.Hits {
+	return query.Hits{Count: int(slot.hitCount), Data: r.hitData[slot.hitsStart:slot.hitsEnd]}
+}
+
+// maxStoredReplyBytes bounds the memory that an idle delegatedRead keeps for each node. The merge of larger replies saves little.
+const maxStoredReplyBytes = 8 << 10
+
+func (r *delegatedRead) mayStoreHits(answer *storageapi.FrameAnswer) bool {
+	return r.mergesHits && answer.Kind == storageapi.AnswerReply && len(answer.Reply) <= maxStoredReplyBytes
+}
 
 // delegation is an Answer's part in a batch. It is zero while there is none.
 type delegation struct {
@@ -64,6 +82,7 @@ func (a *Answer) delegateCalls(now, wakeAt time.Time) time.Time {
 	}
 	read := delegatedReads.Get().(*delegatedRead)
 	read.Delegation, read.task, read.state = described, a.mailbox.task, delegationWaiting
+	read.mergesHits = !described.IsLookup && a.gather.Caps == nil && !a.query.Explain
 	call := routing.Call{IsLookup: described.IsLookup, Limit: described.Limit}
 	if call.IsLookup {
 		call.Shards.Add(described.ViewerShard)
@@ -123,6 +142,7 @@ func (r *delegatedRead) unlockAndRecycle() {
 func (r *delegatedRead) beginCalls() {
 	r.slots, r.pendingCount = slices.Grow(r.slots[:0], len(r.Routes))[:len(r.Routes)], len(r.Routes)
 	clear(r.slots)
+	r.hitData = r.hitData[:0]
 	if !r.IsComplete {
 		r.wakeRead()
 	}
@@ -142,29 +162,59 @@ func (a *Answer) adoptCalls(read *delegatedRead) {
 	}
 	a.gather.ResumeAfterDelegation(&read.Delegation)
 	a.router.metrics.countCalls(len(read.Routes), a.getKind())
+	if a.adoptMergedReplies(read) {
+		return
+	}
 	mayCombine := read.pendingCount == 0 && !a.query.Explain
-	var combined emptyReplies
+	var combined plainReplies
 	for index := range read.slots {
 		slot, route := &read.slots[index], &read.Routes[index]
 		switch {
-		case slot.hasEmptyReply() && mayCombine:
+		case slot.hasPlainReply() && slot.hitCount == 0 && mayCombine:
 			combined.addReply(slot, route)
 			continue
-		case slot.hasEmptyReply():
+		case slot.hasPlainReply():
 			slot.call = a.router.newReadCall(read.DescribeCall(route))
-			slot.call.recordEmptyReply(&slot.empty, slot.finishedAt)
+			slot.call.recordPlainReply(&slot.summary, new(read.getHits(slot)), slot.finishedAt)
 		case slot.call == nil:
 			slot.call = a.router.newReadCall(read.DescribeCall(route))
 		}
 		a.adoptCall(slot.call, !slot.finishedAt.IsZero())
 	}
 	if combined.lastRoute != nil {
-		call := a.router.newReadCall(read.DescribeCall(combined.lastRoute))
-		call.Shards = combined.shards
-		call.recordEmptyReply(&combined.empty, combined.finishedAt)
-		a.adoptCall(call, true)
+		a.adoptCall(combined.buildCall(a.router, read, &query.Hits{}), true)
 	}
 	a.mailbox.expectDisjoint(read.pendingCount)
+}
+
+var hitMergers = sync.Pool{New: func() any { return new(routing.HitMerger) }}
+
+// adoptMergedReplies adopts all calls as one, if they have plain replies that prove the page.
+func (a *Answer) adoptMergedReplies(read *delegatedRead) (isAdopted bool) {
+	if !read.mergesHits || !read.IsComplete {
+		return false
+	}
+	merger := hitMergers.Get().(*routing.HitMerger)
+	defer hitMergers.Put(merger)
+	merger.Reset()
+	prefetch.Slice(read.hitData)
+	var combined plainReplies
+	for index := range read.slots {
+		slot, route := &read.slots[index], &read.Routes[index]
+		if !slot.hasPlainReply() {
+			return false
+		}
+		if combined.addReply(slot, route); slot.hitCount > 0 {
+			merger.AddReply(new(read.getHits(slot)), read.GetLimit(route))
+		}
+	}
+	hits, isExact := merger.MergeReplies(a.gather.Limit)
+	if isExact {
+		call := combined.buildCall(a.router, read, hits)
+		call.Limit = a.gather.Limit
+		a.adoptCall(call, true)
+	}
+	return isExact
 }
 
 func (a *Answer) adoptCall(call *readCall, hasOutcome bool) {
@@ -175,52 +225,61 @@ func (a *Answer) adoptCall(call *readCall, hasOutcome bool) {
 	}
 }
 
-// emptyReplies combines empty replies into the one that a node with all of their shards would have sent. A trace shows the last node.
-type emptyReplies struct {
+// plainReplies combines plain replies, but for their hits, into the one that a node with all of their shards would have sent. A trace shows the last node.
+type plainReplies struct {
 	callSlot
 	shards    shard.Set
 	lastRoute *routing.Route
 }
 
-func (e *emptyReplies) addReply(slot *callSlot, route *routing.Route) {
-	if e.lastRoute == nil || slot.finishedAt.After(e.finishedAt) {
-		e.lastRoute, e.finishedAt, e.empty.QueueTime, e.empty.ExecutionTime = route, slot.finishedAt, slot.empty.QueueTime, slot.empty.ExecutionTime
+func (p *plainReplies) addReply(slot *callSlot, route *routing.Route) {
+	if p.lastRoute == nil || slot.finishedAt.After(p.finishedAt) {
+		p.lastRoute, p.finishedAt, p.summary.QueueTime, p.summary.ExecutionTime = route, slot.finishedAt, slot.summary.QueueTime, slot.summary.ExecutionTime
 	}
-	e.shards, e.empty.CandidateCount = e.shards.Union(route.Shards), e.empty.CandidateCount+slot.empty.CandidateCount
-	e.empty.MaxLag = max(e.empty.MaxLag, slot.empty.MaxLag)
-	e.empty.RetentionChangedAt = max(e.empty.RetentionChangedAt, slot.empty.RetentionChangedAt)
+	p.shards, p.summary.CandidateCount = p.shards.Union(route.Shards), p.summary.CandidateCount+slot.summary.CandidateCount
+	p.summary.MaxLag = max(p.summary.MaxLag, slot.summary.MaxLag)
+	p.summary.RetentionChangedAt = max(p.summary.RetentionChangedAt, slot.summary.RetentionChangedAt)
+}
+
+func (p *plainReplies) buildCall(r *Router, read *delegatedRead, hits *query.Hits) *readCall {
+	call := r.newReadCall(read.DescribeCall(p.lastRoute))
+	call.Shards = p.shards
+	call.recordPlainReply(&p.summary, hits, p.finishedAt)
+	return call
 }
 
 func (r *delegatedRead) getSlot(frame *queryFrame) *callSlot {
 	return &r.slots[frame.route.Position-r.Routes[0].Position]
 }
 
-// receiveAnswer runs on a goroutine of the transport.
+// receiveAnswer runs on a goroutine of the transport. answer is no AnswerEmpty.
 func (r *delegatedRead) receiveAnswer(frame *queryFrame, answer *storageapi.FrameAnswer, now time.Time) {
-	if answer.Kind == storageapi.AnswerEmpty && r.storeEmptyReply(frame, &answer.Empty, now) {
-		return
-	}
 	r.finishCall(frame, func(call *readCall) {
-		switch answer.Kind {
-		case storageapi.AnswerEmpty:
-			call.recordEmptyReply(&answer.Empty, now)
-		case storageapi.AnswerReply:
+		if answer.Kind == storageapi.AnswerReply {
 			call.recordOutcome(transport.CopyReply(answer.Reply), nil, now)
-		default:
+		} else {
 			call.finishedAt, call.needsOwnCall = now, true
 		}
 	})
 }
 
-// storeEmptyReply returns false if the read has been adopted.
-func (r *delegatedRead) storeEmptyReply(frame *queryFrame, reply *storageapi.EmptyReply, now time.Time) bool {
+// receivePlainReply runs on a goroutine of the transport, and copies hits.
+func (r *delegatedRead) receivePlainReply(frame *queryFrame, summary *storageapi.EmptyReply, hits *query.Hits, now time.Time) {
+	if !r.storePlainReply(frame, summary, hits, now) {
+		r.finishCall(frame, func(call *readCall) { call.recordPlainReply(summary, hits, now) })
+	}
+}
+
+// storePlainReply returns false if the read has been adopted.
+func (r *delegatedRead) storePlainReply(frame *queryFrame, summary *storageapi.EmptyReply, hits *query.Hits, now time.Time) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.state == delegationAdopted {
 		return false
 	}
-	slot := r.getSlot(frame)
-	slot.empty, slot.finishedAt = *reply, now
+	start := len(r.hitData)
+	r.hitData = append(r.hitData, hits.Data...)
+	*r.getSlot(frame) = callSlot{finishedAt: now, summary: *summary, hitCount: int32(hits.Count), hitsStart: int32(start), hitsEnd: int32(len(r.hitData))}
 	if r.pendingCount--; r.pendingCount == 0 {
 		r.wakeRead()
 	}

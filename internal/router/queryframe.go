@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/codec"
+	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/router/routing"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
@@ -37,20 +38,27 @@ func (f *queryFrame) HandlePart(body []byte, isLast bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	var memory [32]storageapi.EmptyReply
-	now, reader, emptyReplies := time.Now(), codec.NewReader(body), memory[:0]
+	var decoded storageapi.QueryReply
+	now, reader, summaries := time.Now(), codec.NewReader(body), memory[:0]
 	for reader.Len() > 0 && reader.Err() == nil {
 		answer := storageapi.ReadFrameAnswer(reader)
 		if reader.Err() != nil || !f.isAwaited(&answer) {
 			isLast = true
 			break
 		}
-		if answer.Kind == storageapi.AnswerEmpty {
-			emptyReplies = append(emptyReplies, answer.Empty)
+		switch read := f.takeRead(answer.Index); {
+		case answer.Kind == storageapi.AnswerEmpty:
+			summaries = append(summaries, answer.Empty)
+			read.receivePlainReply(f, &answer.Empty, &query.Hits{}, now)
+		case read.mayStoreHits(&answer) && decoded.Decode(answer.Reply) == nil && decoded.IsPlain(&f.route.Shards):
+			summaries = append(summaries, decoded.Summarize())
+			read.receivePlainReply(f, &summaries[len(summaries)-1], &decoded.Hits, now)
+		default:
+			read.receiveAnswer(f, &answer, now)
 		}
-		f.takeRead(answer.Index).receiveAnswer(f, &answer, now)
 	}
-	if len(emptyReplies) > 0 {
-		f.router.tracker.ObserveEmptyReplies(f.route, emptyReplies, now)
+	if len(summaries) > 0 {
+		f.router.tracker.ObserveEmptyReplies(f.route, summaries, now)
 	}
 	if isLast {
 		f.failReads(errMalformedPart, now)

@@ -38,10 +38,16 @@ const (
 type frameCase struct {
 	matchCount                       int // The entities below it match.
 	failingNode, longNode, largeNode int // Indexes of nodes, which need not exist.
+	// If bestNode exists, only its entities match among the first half, so its reply is cut off within the page.
+	bestNode int
 }
 
 func (c *frameCase) listFields() []any {
-	return []any{&c.matchCount, &c.failingNode, &c.longNode, &c.largeNode}
+	return []any{&c.matchCount, &c.failingNode, &c.longNode, &c.largeNode, &c.bestNode}
+}
+
+func (c *frameCase) isMatch(number int, holder *frameNode) bool {
+	return c.bestNode >= frameNodeCount || holder.index == c.bestNode || 2*number >= c.matchCount
 }
 
 func getEntityID(number int) []byte { return fmt.Append(nil, "v", number) }
@@ -78,7 +84,7 @@ func (n *frameNode) Search(plan *query.Plan, scope *query.Scope, hits *query.Hit
 		if search.largeNode == n.index && hits.Count == 0 {
 			hit.JSON = make([]byte, storageapi.MaxFrameAnswerBytes)
 		}
-		if scope.Shards.Contains(shard.ForEntity(hit.ID, frameShardCount)) {
+		if scope.Shards.Contains(shard.ForEntity(hit.ID, frameShardCount)) && search.isMatch(number, n) {
 			hits.Append(hit)
 		}
 	}
@@ -128,7 +134,9 @@ func startFrameCluster(t *testing.T) (*Router, []*frameNode) {
 func (c *frameCase) checkAnswer(answer *Answer, nodes []*frameNode) error {
 	var expectedIDs, ids []string
 	for number := 0; number < c.matchCount && len(expectedIDs) < frameQueryLimit; number++ {
-		if id := getEntityID(number); !answer.Missing.Contains(shard.ForEntity(id, frameShardCount)) {
+		id := getEntityID(number)
+		holder := nodes[slices.IndexFunc(nodes, func(n *frameNode) bool { return n.shards.Contains(shard.ForEntity(id, frameShardCount)) })]
+		if !answer.Missing.Contains(shard.ForEntity(id, frameShardCount)) && c.isMatch(number, holder) {
 			expectedIDs = append(expectedIDs, string(id))
 		}
 	}
@@ -152,16 +160,21 @@ func (c *frameCase) checkAnswer(answer *Answer, nodes []*frameNode) error {
 
 func TestFramesGiveExactAnswersWhateverEachNodeDoes(t *testing.T) {
 	router, nodes := startFrameCluster(t)
-	// Each counts the complete answers whose calls were delegated.
-	var plainCount, longCount, largeCount atomic.Int64
-	hasSeenAll := func() bool { return min(plainCount.Load()/20, longCount.Load()/5, largeCount.Load()) >= 2 }
+	// Each counts answers whose calls were delegated. Only those of failedCount are incomplete.
+	var plainCount, longCount, largeCount, skewedCount, failedCount atomic.Int64
+	hasSeenAll := func() bool {
+		return min(plainCount.Load()/20, longCount.Load()/5, largeCount.Load(), skewedCount.Load()/10, failedCount.Load()/2) >= 2
+	}
 	var clients sync.WaitGroup
 	for seed := range uint64(16) {
 		clients.Go(func() {
 			random, task := rand.New(rand.NewPCG(seed, 0)), (*eventloop.Loop)(nil).NewTask()
 			for start := time.Now(); !hasSeenAll() && !t.Failed() && time.Since(start) < time.Minute; {
-				search := frameCase{random.IntN(1 << random.IntN(8)), random.IntN(40 * frameNodeCount), random.IntN(4 * frameNodeCount), random.IntN(10 * frameNodeCount)}
-				text := fmt.Appendln(nil, search.matchCount, search.failingNode, search.longNode, search.largeNode)
+				search := frameCase{random.IntN(1 << random.IntN(8)), random.IntN(40 * frameNodeCount), random.IntN(4 * frameNodeCount), random.IntN(10 * frameNodeCount), frameNodeCount}
+				if random.IntN(8) == 0 {
+					search.bestNode, search.matchCount, search.longNode = random.IntN(frameNodeCount), 600, frameNodeCount
+				}
+				text := fmt.Appendln(nil, search.matchCount, search.failingNode, search.longNode, search.largeNode, search.bestNode)
 				answer := router.BeginQuery(&request.Query{Plan: query.Plan{Text: text}, Limit: frameQueryLimit, Deadline: 200 * time.Millisecond, Explain: seed == 0}, Caller{Task: task, ReceivedAt: time.Now()})
 				wasDelegated := false
 				for wakeAt, isDone := answer.Resume(); !isDone; wakeAt, isDone = answer.Resume() {
@@ -172,7 +185,11 @@ func TestFramesGiveExactAnswersWhateverEachNodeDoes(t *testing.T) {
 					t.Errorf("seed %d, search %+v: %v", seed, search, err)
 				}
 				switch {
+				case wasDelegated && search.failingNode < frameNodeCount:
+					failedCount.Add(1)
 				case !wasDelegated || !answer.Missing.IsEmpty():
+				case search.bestNode < frameNodeCount:
+					skewedCount.Add(1)
 				case slices.ContainsFunc(answer.Hits, func(hit query.Hit) bool { return len(hit.JSON) == storageapi.MaxFrameAnswerBytes }):
 					largeCount.Add(1)
 				case search.longNode < frameNodeCount:
@@ -186,7 +203,8 @@ func TestFramesGiveExactAnswersWhateverEachNodeDoes(t *testing.T) {
 	}
 	clients.Wait()
 	if !hasSeenAll() && !t.Failed() {
-		t.Errorf("%d plain, %d long and %d large searches were delegated and complete, expected some of each", plainCount.Load(), longCount.Load(), largeCount.Load())
+		t.Errorf("%d plain, %d long, %d large, %d skewed and %d failing searches were delegated, expected some of each",
+			plainCount.Load(), longCount.Load(), largeCount.Load(), skewedCount.Load(), failedCount.Load())
 	}
 }
 
@@ -196,6 +214,7 @@ func FuzzHandlePart(f *testing.F) {
 	part := header.AppendAnswer(nil, 0, &storageapi.QueryReply{Coverage: stream.Coverage{Serving: header.Shards}})
 	f.Add(part, header.AppendAnswer(storageapi.AppendTooLargeAnswer(nil, 2), 1, &storageapi.QueryReply{IsViewerUnknown: true}))
 	f.Add(part, part)
+	f.Add(header.AppendAnswer(nil, 0, &storageapi.QueryReply{Coverage: stream.Coverage{Serving: header.Shards}, Hits: query.Hits{Count: 1, Data: make([]byte, 14)}}), part)
 	shardMap := &shardmap.Map{Nodes: []shardmap.Node{{ID: "a", Region: "a"}}, Shards: []shardmap.Replicas{{Full: []shardmap.NodeID{"a"}}}}
 	f.Fuzz(func(t *testing.T, firstPart, lastPart []byte) {
 		router := &Router{tracker: routing.NewTracker("a", 1)}
@@ -203,7 +222,7 @@ func FuzzHandlePart(f *testing.F) {
 		var members batchMembers
 		now := time.Now()
 		for index := range 3 {
-			read := &delegatedRead{task: (*eventloop.Loop)(nil).NewTask(), Delegation: routing.Delegation{IsLookup: index == 1, LatestSendTime: now}}
+			read := &delegatedRead{task: (*eventloop.Loop)(nil).NewTask(), mergesHits: index == 0, Delegation: routing.Delegation{IsLookup: index == 1, LatestSendTime: now}}
 			members.reads, members.delegations = append(members.reads, read), append(members.delegations, &read.Delegation)
 		}
 		frames, _ := router.buildFrames(members.reads, router.tracker.PlanRoutes(members.delegations, now))
@@ -211,7 +230,7 @@ func FuzzHandlePart(f *testing.F) {
 		frames[0].HandlePart(lastPart, true)
 		frames[0].HandleFailure(transport.ErrTimeout)
 		for index, read := range members.reads {
-			if read.pendingCount != 0 || read.state != delegationDue || read.IsLookup && read.slots[0].hasEmptyReply() {
+			if read.pendingCount != 0 || read.state != delegationDue || read.IsLookup && read.slots[0].hasPlainReply() {
 				t.Errorf("read %d has %d pending calls in state %d, expected one valid outcome", index, read.pendingCount, read.state)
 			}
 		}

@@ -151,9 +151,13 @@ func (c *readCall) recordOutcome(body []byte, err error, now time.Time) {
 	}
 }
 
-func (c *readCall) recordEmptyReply(empty *storageapi.EmptyReply, now time.Time) {
-	empty.Expand(&c.reply, &c.Shards)
-	c.finishedAt = now
+// recordPlainReply copies hits.
+func (c *readCall) recordPlainReply(summary *storageapi.EmptyReply, hits *query.Hits, now time.Time) {
+	summary.Expand(&c.reply, &c.Shards)
+	if hits.Count > 0 {
+		c.body = transport.CopyReply(hits.Data)
+	}
+	c.reply.Hits.Count, c.reply.Hits.Data, c.finishedAt = hits.Count, c.body, now
 }
 
 // isUrgent reports whether the read may have to act on the outcome before its other calls end.

@@ -171,15 +171,20 @@ func (t *Tracker) recordFrame(route *Route, now time.Time) {
 // DescribeCall returns the call that route makes for the read. Its Index is unset.
 func (d *Delegation) DescribeCall(route *Route) Call {
 	call := route.Call
-	switch {
-	case d.IsLookup:
+	if d.IsLookup {
 		call.IsLookup, call.Shards = true, shard.SetOf(d.ViewerShard)
-	case route.Position == 0:
-		call.Limit = d.FullLimit
-	default:
-		call.Limit = d.Limit
+	} else {
+		call.Limit = d.GetLimit(route)
 	}
 	return call
+}
+
+// GetLimit returns the number of hits that route asks for, if the read is no lookup.
+func (d *Delegation) GetLimit(route *Route) int {
+	if route.Position == 0 {
+		return d.FullLimit
+	}
+	return d.Limit
 }
 
 // ResumeAfterDelegation precedes the calls of AdoptCall for a delegation that has routes.
@@ -195,7 +200,7 @@ func (g *Gather) ResumeAfterDelegation(delegation *Delegation) {
 }
 
 // AdoptCall makes a call of the batch a pending attempt of the read, and sets its Index.
-// The calls of one delegation that have received an EmptyReply may be adopted as one, for all of their shards.
+// The calls of one delegation that have received plain replies may be adopted as one, for all of their shards.
 func (g *Gather) AdoptCall(call *Call) {
 	call.Index = len(g.attempts)
 	g.attempts = append(g.attempts, attempt{})

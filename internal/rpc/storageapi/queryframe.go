@@ -124,11 +124,17 @@ func (r *QueryReply) MeasurePayload() (sizeBytes int) {
 	return sizeBytes + len(r.Hits.Data) + len(r.Hits.Report) + len(r.Drawn.Hits.Data)
 }
 
-func (r *QueryReply) isEmpty(shards *shard.Set) bool {
+// IsPlain reports whether the reply is an EmptyReply for shards, apart from the Count and Data of its hits.
+func (r *QueryReply) IsPlain(shards *shard.Set) bool {
 	hasViewer := len(r.ViewerLists) > 0 || r.IsViewerUnknown || !r.Drawn.Coverage.Serving.IsEmpty()
-	hasResult := r.Hits.Count > 0 || len(r.Hits.Report) > 0 || r.Hits.IsApproximate
-	hasDetails := hasViewer || hasResult || r.YieldTime != 0
+	hasRemarks := len(r.Hits.Report) > 0 || r.Hits.IsApproximate || r.YieldTime != 0
+	hasDetails := hasViewer || hasRemarks
 	return !hasDetails && r.IsComplete(shards)
+}
+
+// Summarize returns the values of a plain reply other than its hits.
+func (r *QueryReply) Summarize() EmptyReply {
+	return EmptyReply{r.Coverage.MaxLag, r.QueueTime, r.ExecutionTime, r.Hits.Candidates, r.RetentionChangedAt}
 }
 
 func appendAnswerHeader(buffer []byte, index int, kind AnswerKind) []byte {
@@ -143,7 +149,7 @@ func AppendTooLargeAnswer(buffer []byte, index int) []byte {
 // AppendAnswer encodes reply as the answer to the query at index of the frame.
 func (h *QueryFrameHeader) AppendAnswer(buffer []byte, index int, reply *QueryReply) []byte {
 	switch {
-	case reply.isEmpty(&h.Shards):
+	case reply.Hits.Count == 0 && reply.IsPlain(&h.Shards):
 		buffer = codec.AppendVarint(appendAnswerHeader(buffer, index, AnswerEmpty), reply.Coverage.MaxLag)
 		buffer = codec.AppendVarint(codec.AppendVarint(buffer, reply.QueueTime), reply.ExecutionTime)
 		return codec.AppendVarint(codec.AppendUvarint(buffer, reply.Hits.Candidates), reply.RetentionChangedAt)
