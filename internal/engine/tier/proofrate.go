@@ -29,19 +29,9 @@ type proofRate struct {
 // proofRates is a hash table of shapes. Those that collide share a rate.
 type proofRates [proofRateCount]proofRate
 
-// rarity is a class of texts, each of which has about twice the matches of the one before.
-type rarity uint8
-
-const unknownRarity rarity = 0
-
-func classifyRarity(expectedMatches float64) rarity {
-	const lowestExponent, highestExponent = -1, 7
-	return rarity(1 + min(max(math.Ilogb(expectedMatches), lowestExponent), highestExponent) - lowestExponent)
-}
-
 // findRate ignores the values that a query compares.
-func (r *proofRates) findRate(plan *query.Plan, hasViewer bool, class rarity) *proofRate {
-	shape := append(append(make([]byte, 0, 128), byte(plan.Collection), byte(len(plan.Sources)), byte(class)), plan.Profile.Name...)
+func (r *proofRates) findRate(plan *query.Plan, hasViewer bool) *proofRate {
+	shape := append(append(make([]byte, 0, 128), byte(plan.Collection), byte(len(plan.Sources))), plan.Profile.Name...)
 	shape = codec.AppendBool(codec.AppendBool(codec.AppendBool(shape, hasViewer), len(plan.Text) > 0), plan.PageAfter != nil)
 	shape = append(codec.AppendBool(shape, plan.SumsBoosts), byte(len(plan.Caps.GroupHits)), byte(plan.Caps.ValueField))
 	shape = codec.AppendBool(shape, plan.Projection.IsSet)

@@ -72,13 +72,8 @@ func (s *Search) Begin(c *Copy, plan *query.Plan, hasViewer, excludeStale bool, 
 	s.requiredTerms = s.appendRequiredTerms(s.requiredTerms[:0], plan, s.fields, s.index.Hasher().Secret)
 	general := s.trie.values[0]
 	general.markUsed()
-	rarity := s.estimateRarity()
-	s.proofRate = c.proofRates.findRate(plan, hasViewer, rarity)
+	s.proofRate = c.proofRates.findRate(plan, hasViewer)
 	if !s.mayBoundCalls() && !s.proofRate.isWorthSearching(len(s.view.tails), hasViewer) {
-		if rarity != unknownRarity { // A text that repeats must still earn its rule.
-			s.scope.ViewerLists = nil
-			s.recordMisses(now)
-		}
 		return shard.Set{}
 	}
 	shards := storageapi.SelectReadable(&s.view.coverage, excludeStale)
@@ -88,23 +83,6 @@ func (s *Search) Begin(c *Copy, plan *query.Plan, hasViewer, excludeStale bool, 
 		}
 	}
 	return shards
-}
-
-// estimateRarity classifies a text by its expected matches in the copy. Most texts have too few for a page, which is cheaper to
-// predict than to find. Words are not independent, so the class only selects a proofRate, which learns what it means.
-func (s *Search) estimateRarity() rarity {
-	if len(s.text.Terms) == 0 {
-		return unknownRarity
-	}
-	s.matchedRules = s.trie.appendSubsets(s.matchedRules[:0], s.requiredTerms)
-	if hasSpecificRule := len(s.matchedRules) > 1; hasSpecificRule {
-		return unknownRarity
-	}
-	count, isKnown := s.index.EstimateMatches(&s.plan.Profile, s.requiredTerms)
-	if !isKnown {
-		return unknownRarity
-	}
-	return classifyRarity(count)
 }
 
 // mayBoundCalls reports whether a search that proves nothing is still worth the minimum scores that it gives the groups.
