@@ -72,6 +72,9 @@ func (h *History) CheckAnswer(query *workload.Query, answer *Answer, requireSett
 			return fmt.Errorf("hit v%d: item is in the viewer's hidden or seen set", item)
 		}
 	}
+	for _, creator := range check.lists.follows {
+		check.followed.addIndex(creator)
+	}
 	for position := range answer.Hits {
 		hit := &answer.Hits[position]
 		if containsSorted(answer.MissingShards, hit.Shard) {
@@ -135,6 +138,7 @@ type hitCheck struct {
 	taste   *workload.StoredEmbedding
 	// listsKnown is false if the server may have used any earlier state of the viewer's sets.
 	listsKnown bool
+	followed   indexFilter // Of lists.follows.
 }
 
 func (c *hitCheck) checkHit(hit *Hit, requireSettled bool) error {
@@ -170,7 +174,7 @@ func (c *hitCheck) checkHit(hit *Hit, requireSettled bool) error {
 	if c.query.Kind == workload.QueryPersonalised {
 		return c.checkPersonalisedHit(hit, item.CreatedAtMs, first, last, requireSettled)
 	}
-	boost := hit.Score - c.query.ComputeBaseScore(hit.Counters, item.CreatedAtMs)
+	boost := hit.Score - estimateBaseScore(c.query, hit.Counters, item.CreatedAtMs)
 	if c.query.Kind == workload.QuerySearch {
 		textBonus, isPossible := c.findTextBonus(hit, first, last)
 		if !isPossible {
@@ -261,6 +265,9 @@ func (c *hitCheck) getFollowState(creator uint32) (possible, certain bool) {
 	}
 	if !c.listsKnown {
 		return true, false
+	}
+	if len(c.lists.pendingFollows) == 0 && !c.followed.mayContain(creator) {
+		return false, false
 	}
 	return c.lists.getFollowState(creator)
 }
