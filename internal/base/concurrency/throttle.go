@@ -27,7 +27,8 @@ type Throttle struct {
 	SliceTime time.Duration
 	// MaxChargedTime, or SliceTime if that is longer, keeps a slice that was preempted or blocked from causing a long pause.
 	MaxChargedTime time.Duration
-	// UsesIdleTime omits the pause unless other work needs the processor.
+	// UsesIdleTime omits the pause unless other work has needed the processor after two slices in a row.
+	// A single query, or a poll of the network, also delays a yield on a processor that is mostly idle.
 	UsesIdleTime bool
 	// ContendedPause is added to the pause after a slice if other work needs the processor.
 	ContendedPause time.Duration
@@ -39,8 +40,9 @@ type Throttle struct {
 
 // Slice is the state of one goroutine under a Throttle. The zero value starts at the first call of EndSlice.
 type Slice struct {
-	start     time.Time
-	owedPause time.Duration
+	start        time.Time
+	owedPause    time.Duration
+	wasContended bool // After the previous slice.
 }
 
 // Restart begins a slice, after the goroutine has waited for something else.
@@ -96,7 +98,9 @@ func (t *Throttle) EndSlice(slice *Slice) {
 		return
 	}
 	measuresContention := t.UsesIdleTime || t.ContendedPause > 0
-	slice.owedPause += t.choosePause(busyTime, measuresContention && MeasureYield() >= minContendedYield)
+	isContended := measuresContention && MeasureYield() >= minContendedYield
+	slice.owedPause += t.choosePause(busyTime, isContended && (slice.wasContended || !t.UsesIdleTime))
+	slice.wasContended = isContended
 	if slice.owedPause >= minPause {
 		time.Sleep(slice.owedPause)
 		slice.owedPause = 0
