@@ -114,3 +114,30 @@ The same backlog, written in 250 s without queries, with half of the nodes' dire
 
 Scaled by the searches, the variant saves about 5% of the merge. It was not kept. The first run compared digests for 5 s, because the visibility probes were still writing; they now pause (6644982).
 A real 600 s split at 5f9dcda, on a host that withheld 2 to 6 cores, was current after 26.3 s, and its digests returned after 30.4 s.
+
+## A second look, with top tiers
+
+A 4-minute split at 12,000 ops/s on two cores left 3.8 million applies. The storage nodes' profile of its merge is still flat:
+
+| Part | Core-seconds |
+|---|---|
+| Packs | 1.69, or 0.44 µs an apply: decoding 0.38, counters 0.26, sets 0.24, uploads and edits 0.24, rows 0.15, identities 0.11 |
+| Index builds | 0.40 |
+| Log and transfer | About 0.25 |
+| The routers' top tiers, on their own cores | 0.85 |
+
+With almost no backlog the shards are current 0.45 s after the heal, so the handshake and the proofs leave nothing to gain.
+A search for the lowest entity without branches ("Find a coalescer's lowest entity without branches") gave 43, 55 and 58 ns an entry against 46, 56 and 58, and was removed.
+
+What was left is the schedule. The number of workers was rounded down, so after 10 minutes each node of the connected regions had one worker for 20 million entries, which alone is 9 s.
+It is now rounded up, and is at least two from a million entries. That gives those nodes two workers and the others four, in proportion to their backlogs.
+
+`feeddb bench --items 1000000 --nodes-per-region 2 --rate 30000 --duration 24s --warmup 2s --scenario split --tls=false --seed 1` on 32 cores, alternately:
+
+| Workers | Current after, s | Digests equal after, s | p99 in the merge, ms | Storage cores used |
+|---|---|---|---|---|
+| One | 3.51, 3.66, 2.75 | 4.78, 5.03, 4.10 | 15.9, 10.4, 10.5 | 8.8 to 10.6 |
+| **Two** | 2.76, 2.50, 2.29 | 4.04, 3.69, 3.56 | 12.8, 12.8, 14.2 | 10.6 to 10.8 |
+
+No answer was late or failed, and one was incomplete. **No 10-minute split was run,** so the target of 15 s is not shown. Cores were idle in these runs, and there they may not be.
+The throttle also still aims at 10 to 20 s. Meeting 15 s with the digests probably needs half of that, at the price of the queries' p99.
