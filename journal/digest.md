@@ -18,4 +18,4 @@ CPU seconds of one storage node, with 10,000 viewers of 500 elements, and 100 ad
 | Ten further ones, with their adds | 2.89 | 0.12 |
 
 The first digest still reads everything, as does one after most ranges have changed. A fixed share of a core would slow the check after a split on a large machine,
-so the scan sleeps only when a yield shows that something else was waiting for the processor.
+so the scan sleeps only when two yields in a row show that something else was waiting for the processor.

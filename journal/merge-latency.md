@@ -141,3 +141,13 @@ It is now rounded up, and is at least two from a million entries. That gives tho
 
 No answer was late or failed, and one was incomplete. **No 10-minute split was run,** so the target of 15 s is not shown. Cores were idle in these runs, and there they may not be.
 The throttle also still aims at 10 to 20 s. Meeting 15 s with the digests probably needs half of that, at the price of the queries' p99.
+
+Digests ran at about a quarter of their speed beside seven idle cores. One yield of 100 µs, which a single query or a poll of the network causes, cost them a pause of 2 ms.
+They now pause only after two such yields in a row, which on a saturated processor is still every slice. With 1.5 million items and a split of 6 s, alternately:
+
+| Pause after | Digests take, s | p99 meanwhile, ms |
+|---|---|---|
+| Any delayed yield | 1.1, 1.2, 1.2 | 5.2, 4.5, 4.9 |
+| **Two in a row** | 0.8, 0.7, 0.7 | 4.7, 5.0, 7.4 |
+
+Exports follow the same rule. Neither they nor the scenario `digests` were measured with 32 nodes a region.
