@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/base/blockfile"
 	"github.com/feeddb/feeddb/internal/base/codec"
@@ -61,7 +62,7 @@ func (x *savedIndexes) writeDelta(frozen []*frozenChanges) {
 		x.discardOrWarn("writing a delta has failed")
 		return
 	}
-	current.deltas = append(current.deltas, deltaUsage{sizeBytes, manifest.Cost})
+	current.deltas = append(current.deltas, deltaUsage{sizeBytes, manifest.Cost, time.Now()})
 	x.adoptSeries(current)
 }
 

@@ -28,6 +28,8 @@ const (
 	// The pause after a save is savePauseFactor times its duration, and at least minSavePause. That also follows a discard.
 	savePauseFactor = 4
 	minSavePause    = 15 * time.Second
+	// A flood of writes has ended once the deltas of the last floodWindow, which holds a checkpoint, have under a quarter of the due cost.
+	floodWindow = 50 * time.Second
 	// The files are discarded once the disk's headroom is below one part in headroomDivisor of their size.
 	headroomDivisor = 8
 )
@@ -71,7 +73,8 @@ type series struct {
 
 type deltaUsage struct {
 	sizeBytes int64
-	cost      int // The time of replaying it, in units of one entity's values.
+	cost      int       // The time of replaying it, in units of one entity's values.
+	writtenAt time.Time // Zero for a delta from before the start.
 }
 
 type imageUsage struct {
@@ -94,6 +97,18 @@ func (s *series) sumUsage() (sizeBytes int64, cost int) {
 		sizeBytes += s.image.sizeBytes
 	}
 	return sizeBytes, cost
+}
+
+// followsFlood reports whether an import, or the like, has left far more deltas than dueCost and has ended. The pause
+// between saves limits their share of a flood. After one it would only keep a restart slow.
+func (s *series) followsFlood(dueCost int, now time.Time) bool {
+	totalCost, recentCost := 0, 0
+	for _, delta := range s.deltas {
+		if totalCost += delta.cost; now.Sub(delta.writtenAt) < floodWindow {
+			recentCost += delta.cost
+		}
+	}
+	return totalCost > 2*dueCost && recentCost < dueCost/4
 }
 
 func (x *savedIndexes) joinPath(name string) string {
@@ -138,7 +153,11 @@ func (x *savedIndexes) maintain() error {
 	isDue, err := true, error(nil)
 	if current := x.series.Load(); current != nil {
 		_, cost := current.sumUsage()
-		isDue = cost > max(entityCount/imageCostDivisor, minCount/2) || !current.hasImageOf(x.store.Catalog())
+		dueCost := max(entityCount/imageCostDivisor, minCount/2)
+		isDue = cost > dueCost || !current.hasImageOf(x.store.Catalog())
+		if current.followsFlood(dueCost, time.Now()) {
+			x.nextSaveAt.Store(min(x.nextSaveAt.Load(), int64(time.Since(processStart)+minSavePause)))
+		}
 		switch {
 		case cost > entityCount || entityCount < minCount/2:
 			err = x.discard(slog.LevelInfo, "loading them would take about as long as a rebuild")

@@ -501,3 +501,17 @@ func FuzzSavedIndexes(f *testing.F) {
 		assertion.RequireNoError(t, opened.Close())
 	})
 }
+
+func TestPauseBetweenSavesEndsOnlyAfterAFlood(t *testing.T) {
+	const dueCost = 1000
+	now := time.Now()
+	for name, testCase := range map[string]struct {
+		earlierCost, recentCost int
+		expected                bool
+	}{"steady writes": {dueCost * 3 / 2, 100, false}, "an import is running": {10 * dueCost, 3 * dueCost, false}, "it has ended": {10 * dueCost, 100, true}} {
+		current := series{deltas: []deltaUsage{{cost: testCase.earlierCost, writtenAt: now.Add(-time.Minute)}, {cost: testCase.recentCost, writtenAt: now}}}
+		if actual := current.followsFlood(dueCost, now); actual != testCase.expected {
+			t.Errorf("%s: followsFlood = %t, expected %t", name, actual, testCase.expected)
+		}
+	}
+}

@@ -30,6 +30,7 @@ type indexLoader struct {
 type shardReplay struct {
 	*shardState
 	deltas []replayedDelta
+	bulk   bulkLoads
 	// rereads holds the keys of the entities whose state only Pebble has.
 	rereads map[string]struct{}
 	window  [windowSize]deltaEntity
@@ -55,7 +56,9 @@ func (x *savedIndexes) load() (isLoaded bool, _ error) {
 	err := x.readSavedFile(imageName, &loader.image, loader.loadImage)
 	loadedAt := time.Now()
 	if err == nil {
-		err = runOnShards(len(s.shards), func(id shard.ID) error { return loader.shards[id].replayDeltas(x) })
+		bulk := s.collections.Load().beginBulkLoads() // After an import, most entities of the deltas are new.
+		err = runOnShards(len(s.shards), func(id shard.ID) error { return loader.shards[id].replayDeltas(x, bulk) })
+		bulk.finish()
 	}
 	if err == nil {
 		x.adoptSeries(&loader.series)
@@ -152,7 +155,7 @@ func (l *indexLoader) readNextDelta() error {
 			replay := &l.shards[delta.Shards[index].Shard]
 			replay.deltas = append(replay.deltas, replayedDelta{deltaShard: &delta.Shards[index], number: number})
 		}
-		l.series.deltas = append(l.series.deltas, deltaUsage{reader.Size(), delta.Cost})
+		l.series.deltas = append(l.series.deltas, deltaUsage{sizeBytes: reader.Size(), cost: delta.Cost})
 		return nil
 	})
 }
@@ -195,7 +198,8 @@ func (r *shardReplay) loadUnindexedState(reader *blockfile.Reader, saved *imageS
 	return cmp.Or(err, keys.Finish(), r.adoptSummary(saved.entitySummary))
 }
 
-func (r *shardReplay) replayDeltas(files *savedIndexes) error {
+func (r *shardReplay) replayDeltas(files *savedIndexes, bulk bulkLoads) error {
+	r.bulk = bulk
 	var data []byte
 	for _, delta := range r.deltas {
 		err := files.readSavedFile(formatDeltaName(delta.number), nil, func(reader *blockfile.Reader) (err error) {
@@ -256,7 +260,7 @@ func (r *shardReplay) putValues(known *collections, saved *deltaEntity) error {
 	if !target.index.AreWellFormed(saved.values) {
 		return newMalformedError("the values of entity %q do not match the schema of collection %q", id, target.Name)
 	}
-	target.index.Put(id, saved.values)
+	r.bulk[target.ID].Put(id, saved.values)
 	delete(r.rereads, string(saved.key))
 	r.forgetHiddenEntity(target, id, saved.key)
 	return nil
