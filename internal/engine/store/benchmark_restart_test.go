@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,8 +21,9 @@ import (
 )
 
 var (
-	directoryFlag = flag.String("store.directory", "", "directory that BenchmarkPrepareRestart fills and BenchmarkRestart opens")
-	savesFlag     = flag.Bool("store.saves", true, "whether BenchmarkPrepareRestart saves the indexes")
+	directoryFlag  = flag.String("store.directory", "", "directory that BenchmarkPrepareRestart fills and BenchmarkRestart opens")
+	savedShareFlag = flag.Float64("store.saved-share", 1, "share of the items after which BenchmarkPrepareRestart saves the indexes")
+	savesFlag      = flag.Bool("store.saves", true, "whether BenchmarkPrepareRestart saves the indexes")
 )
 
 // denseNodeOpRate is the share of one of 32 nodes in 300,000 ops a second.
@@ -35,9 +37,10 @@ func newRestartOptions(b *testing.B) Options {
 	return Options{Directory: *directoryFlag, ShardCount: *heldShardsFlag, Catalog: newWorkloadLog(b, 1, 0, 1).catalog, Logger: logger, isSavedByTest: true}
 }
 
+// importItems also saves the indexes once store.saved-share of the items are imported, unless that is 1.
 func importItems(b *testing.B, s *Store) {
 	var group errgroup.Group
-	workerCount := runtime.GOMAXPROCS(0)
+	workerCount, saveOnce := runtime.GOMAXPROCS(0), sync.OnceValue(s.savedIndexes.saveImage)
 	for worker := range workerCount {
 		log := newWorkloadLog(b, len(s.shards), 1+worker, len(s.shards))
 		group.Go(func() (err error) {
@@ -45,7 +48,9 @@ func importItems(b *testing.B, s *Store) {
 				for end := min(item+1000*workerCount, log.ItemCount); item < end; item += workerCount {
 					log.queueOp(&workload.Op{Kind: workload.OpUpload, Entity: uint32(item)})
 				}
-				_, err = log.applyQueued(s.Apply)
+				if _, err = log.applyQueued(s.Apply); err == nil && *savedShareFlag < 1 && float64(item) > *savedShareFlag*float64(log.ItemCount) {
+					err = saveOnce()
+				}
 			}
 			return err
 		})
@@ -67,7 +72,7 @@ func BenchmarkPrepareRestart(b *testing.B) {
 	for previous := time.Duration(0); resourceusage.ReadCPUTime()-previous > 100*time.Millisecond; time.Sleep(2 * time.Second) { // The indexes are compacting.
 		previous = resourceusage.ReadCPUTime()
 	}
-	if *savesFlag {
+	if *savesFlag && *savedShareFlag == 1 {
 		start := time.Now()
 		measurePhase(b, "saved-item", func() int { assertion.RequireNoError(b, s.savedIndexes.saveImage()); return *itemCountFlag })
 		b.ReportMetric(time.Since(start).Seconds(), "save-s")
