@@ -81,6 +81,19 @@ Those became one pass, pages that are split while empty, and a lookup without br
 | A bulk load defers a reused slot | `TestBulkLoadEqualsBruteForce` |
 | An eviction during a save is in no delta | No test at first, so `TestEntityEvictedDuringASaveIsLoadedInOneState` was added |
 
+## A restart soon after an import
+
+A whole node with 6 million items was ready 13.1 s after `kill -9`, a minute after its import: 1.6 s for the image, 10.7 s for the deltas, and 0.8 s for all else (one run, all nodes on four shared cores).
+That is slower than a rebuild. The image was from the first third of the import, and the pause after it, four times its duration, had not ended. So the deltas held 4 million new entities, which went through memtables, flushes and compactions.
+
+| `BenchmarkRestart` with `-store.saved-share 0.34`, 6 million items, 3 busy cores, 3 alternating runs | Seconds: median, worst | Resident bytes an item |
+|---|---|---|
+| Each entity of a delta is put | 7.4, 8.0 | 367 |
+| **The new ones are indexed in one build** | 5.9, 6.3 | 286 |
+
+The pause now also ends once a flood of writes has. A large node still has a slow restart until its next image is complete, which is about 4 minutes after an import of 62 million items.
+A whole node of that size was not restarted. The 0.8 s around the store should not grow with the items.
+
 ## Installing a shard
 
 An empty replica took 330 s, and the target is 120. `-test.bench InstallSnapshots` installs every shard from files on 3 cores.
