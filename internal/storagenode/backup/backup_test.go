@@ -52,6 +52,7 @@ func writeItems(t *testing.T, router *client.Client) (increments []api.Op) {
 	_, err := router.PutSchema(t.Context(), "videos", definition)
 	assertion.RequireNoError(t, err)
 	definition.Fields["details"] = api.Field{Type: "json"}
+	definition.Fields["embedding"] = api.Field{Type: "vector", Dimensions: 2}
 	definition.Fields["related"] = api.Field{Type: "weights", HalfLife: "1h"}
 	_, err = router.PutSchema(t.Context(), "videos", definition)
 	assertion.RequireNoError(t, err)
@@ -60,7 +61,8 @@ func writeItems(t *testing.T, router *client.Client) (increments []api.Op) {
 	for number := range itemCount {
 		_, _ = random.Read(noise) // It cannot fail.
 		id := fmt.Sprint("v", number)
-		uploads = append(uploads, api.Op{Collection: "videos", ID: id, Set: map[string]any{"details": slices.Clone(noise)}, Add: map[string][]string{"tags": {id}}})
+		uploads = append(uploads, api.Op{Collection: "videos", ID: id, Set: map[string]any{"details": slices.Clone(noise), "embedding": api.Vector{1, float32(number)}},
+			Add: map[string][]string{"tags": {id}}})
 		increments = append(increments, api.Op{Collection: "videos", ID: id, OpID: client.NewOpID(), Increment: map[string]int64{"views": 7},
 			IncrementWeights: map[string]map[string]float64{"related": {id: 0.5}}})
 	}

@@ -60,6 +60,8 @@ func (q *runningQuery) recordAnswer(result *routing.Result) {
 	q.countIf(result.IsFromTopTier && q.hasViewer, "proven answer with a viewer")
 	q.countIf(result.IsFromTopTier && len(q.plan.Text) > 0, "proven answer with text")
 	q.countIf(result.IsFromTopTier && q.plan.TextMatch.WidensMatches() && q.plan.TextMatch.Weight > 0, "proven answer with a text match")
+	q.countIf(result.IsFromTopTier && q.plan.Similarity.IsSet(), "proven answer with a similarity")
+	q.countIf(!result.Missing.IsEmpty() && q.plan.Similarity.FromViewer, "answer to a viewer's vector with missing shards")
 	q.countIf(result.IsFromTopTier && !result.Stale.IsEmpty(), "proven stale answer")
 	q.countIf(result.IsFromTopTier && !q.remoteShards.IsEmpty(), "proven answer with a remote source")
 	q.countIf(!result.Missing.IsEmpty(), "answer with missing shards")

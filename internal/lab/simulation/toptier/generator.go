@@ -24,6 +24,7 @@ var newestTime = time.Unix(1_800_000_000, 0)
 // generator draws schemas, entities and queries from small domains, so that matches and ties are frequent.
 type generator struct {
 	*rand.Rand
+	hasVectors bool
 	idCount    int
 	maxCounter int
 }
@@ -47,6 +48,9 @@ func (g *generator) evolveCatalog(catalog *schema.Catalog, id schema.CollectionI
 		"creator": {Type: "keyword"}, "language": {Type: "keyword"}, "topics": {Type: "keywords"}, "caption": {Type: "text"}, "viewers": {Type: "set"},
 		"views": {Type: "counter"}, "hides": {Type: "counter"}, "created": {Type: "timestamp"}, "price": {Type: "number"}, "public": {Type: "boolean"}, "payload": {Type: "json"},
 		"heat": {Type: "counter", HalfLife: "1h"},
+	}
+	if g.hasVectors {
+		fields["embedding"] = api.Field{Type: "vector", Dimensions: vectorDimensions}
 	}
 	weights := map[string]float64{"views": pickOne(g, 1.0, 3)}
 	for version := uint64(0); catalog.Collection(id) != nil && version < catalog.Collection(id).Version; version++ {
@@ -100,6 +104,8 @@ func (g *generator) drawValue(field schema.Field) schema.Value {
 		return schema.KeywordsValue(g.drawWords(g.IntN(4), 1)...)
 	case schema.TypeText:
 		return schema.StringValue(field.Type, strings.Join(g.drawWords(g.IntN(6), 6), " "))
+	case schema.TypeVector:
+		return g.drawVector()
 	case schema.TypeJSON:
 		return newPayload(g.IntN(8))
 	case schema.TypeCounter:

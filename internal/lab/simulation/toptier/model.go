@@ -138,10 +138,11 @@ func (p *page) renderExpected(key entityKey, state entityState) string {
 	}
 	source, boost := p.findSource(state)
 	textBonus, matchesText := p.matchText(state)
-	if !matchesText {
+	vectorBonus, hasVector := p.matchVector(state)
+	if !matchesText || !hasVector {
 		return ""
 	}
-	hit, after := query.Hit{ID: []byte(key.id), Score: p.computeBaseScore(state) + boost + textBonus}, p.plan.PageAfter
+	hit, after := query.Hit{ID: []byte(key.id), Score: p.computeBaseScore(state) + boost + (vectorBonus + textBonus)}, p.plan.PageAfter
 	followsPage := len(p.hits) >= p.limit && p.hits[p.limit-1].Compare(&hit) < 0
 	precedesPage := after != nil && hit.Compare(&query.Hit{Score: after.Score, ID: after.ID}) <= 0
 	isOutsidePage := math.IsInf(boost, -1) || followsPage ||

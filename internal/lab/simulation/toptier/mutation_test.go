@@ -38,6 +38,7 @@ var ruleBugs = []plantedBug{
 	expectViolation(mutation.IgnoreOmittedMatches, lostWrite),
 	{mutation.ProveTyposByExactRule, "TestSeedsWithTextMatches", "(" + lostWrite + ") violated"},
 	{mutation.LeaveQualityOutOfBounds, "TestSeedsWithTextMatches", "(" + lostWrite + ") violated"},
+	{mutation.IgnoreSimilarityInBounds, "TestSeedsWithSimilarities", "(" + lostWrite + ") violated"},
 	{mutation.NeverClampWeights, "TestSeedsWithWeightedSources", "(" + lostWrite + ") violated"},
 	expectViolation(mutation.NewBug("prove caps by the first group alone", "router/routing/caps.go", "group < g.Caps.CountGroups() &&", "group < 1 &&"), lostWrite),
 	expectViolation(mutation.NewBug("bound summed boosts by one value a field", "engine/tier/view.go", "max(highest[field], loaded[field])", "1"), lostWrite),

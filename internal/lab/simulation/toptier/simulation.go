@@ -30,6 +30,8 @@ const (
 	firstWeightedSeed = 1 << 31
 	// From firstTextMatchSeed to twice that, some have a text_match.
 	firstTextMatchSeed = 1 << 29
+	// From firstVectorSeed to twice that, entities have vectors and some queries a similarity.
+	firstVectorSeed = 1 << 24
 	// From firstViewerCopySeed to twice that, the next node of the home region has a copy of each node's viewers.
 	firstViewerCopySeed = 1 << 27
 )
@@ -72,6 +74,7 @@ func Run(seed uint64) (result Result, err error) {
 	s := &simulation{generator: &generator{Rand: rand.New(rand.NewPCG(seed, 0))}, now: startTime, counts: map[string]int{}, digest: xxhash.New()}
 	s.isBatched = seed >= firstBatchedSeed
 	s.hasViewerCopies = firstViewerCopySeed <= seed && seed < 2*firstViewerCopySeed
+	s.hasVectors = firstVectorSeed <= seed && seed < 2*firstVectorSeed
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.reportViolation("no panic", "%v\n%s", cause, debug.Stack())
@@ -88,6 +91,9 @@ func Run(seed uint64) (result Result, err error) {
 	}
 	if firstTextMatchSeed <= seed && seed < 2*firstTextMatchSeed {
 		s.repeatAction(30*time.Millisecond*s.timeScale, s.startTextMatchQuery)
+	}
+	if s.hasVectors {
+		s.repeatAction(30*time.Millisecond*s.timeScale, s.startSimilarityQuery)
 	}
 	if !s.drawOneIn(5) {
 		s.repeatAction(2*time.Second*s.timeScale, s.injectFault)
@@ -109,7 +115,7 @@ func Run(seed uint64) (result Result, err error) {
 func (s *simulation) buildCluster() {
 	g := s.generator
 	s.idCount, s.maxCounter, s.timeScale = pickOne(g, 60, 400, 400, 1000), pickOne(g, 3, 100, 100_000), pickOne[time.Duration](g, 1, 1, 1, 10)
-	s.catalog = new(schema.Catalog)
+	s.catalog = &schema.Catalog{OpFormat: 4}
 	for id := range pickOne[schema.CollectionID](g, 1, 1, 2) {
 		s.catalog = s.evolveCatalog(s.catalog, id)
 		for range s.idCount {

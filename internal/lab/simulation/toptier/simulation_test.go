@@ -66,6 +66,10 @@ func TestSeedsWithWeightedSources(t *testing.T) {
 	runSeedRange(t, firstWeightedSeed, "proven weighted answer", "weighted answer with missing shards", "stale weighted answer")
 }
 
+func TestSeedsWithSimilarities(t *testing.T) {
+	runSeedRange(t, firstVectorSeed, "proven answer with a similarity", "answer to a viewer's vector with missing shards")
+}
+
 func TestSeedsWithTextMatches(t *testing.T) {
 	runSeedRange(t, firstTextMatchSeed, "proven answer with a text match")
 }
