@@ -16,7 +16,8 @@ import (
 // And the neighbours of an unpopular item are unpopular too, so the search finally probes the inverted files.
 
 const (
-	maxLoss = 0.02
+	// maxLoss bounds the estimate. The probe then finds most of those hits, unless the vectors have no clusters.
+	maxLoss = 0.04
 	// minReadCount is the number of cosines up to which a search is exact.
 	minReadCount     = 2000
 	minCosineSamples = 256

@@ -19,6 +19,8 @@ const (
 	// A search reads at least minScannedEntries, so that its lists can show a trend, and a probe minProbedEntries.
 	minScannedEntries = 8192
 	minProbedEntries  = 1536
+	// maxRecentShare is the share of the hits that the later lists of a search may have added when it ends.
+	maxRecentShare = 0.02
 
 	// A search of the files reads about a tenth of their entries, each in codeNanoseconds, and takes at least minFileNanoseconds.
 	codeNanoseconds    = 2
@@ -267,5 +269,5 @@ func (s *searcher) hasScannedEnough(minCount int) bool {
 	for _, kept := range s.top.hits {
 		recentCount += toInt(kept.row.foundCount > earlierEnd)
 	}
-	return float64(recentCount) <= maxLoss*float64(s.top.limit)
+	return float64(recentCount) <= maxRecentShare*float64(s.top.limit)
 }
