@@ -71,6 +71,14 @@ func (s *Segment) Bound(rank uint32) float64 { return s.bounds[findStep(rank)] }
 // PrefetchBound prefetches the result of Bound.
 func (s *Segment) PrefetchBound(rank uint32) { prefetch.Line(&s.bounds[findStep(rank)]) }
 
+// PrefetchEntry prefetches the slot and the id key of rank.
+func (s *Segment) PrefetchEntry(rank uint32) {
+	prefetch.Line(&s.slots.Items[rank])
+	if s.IDKeys.Items != nil {
+		prefetch.Line(&s.IDKeys.Items[rank])
+	}
+}
+
 // OrdersTiesByID reports whether, among the current entries from rank on, one that scores
 // Bound(rank)+boost with boost has a higher id than all before it. Only rounding prevents that.
 func (s *Segment) OrdersTiesByID(rank uint32, boost float64) bool {

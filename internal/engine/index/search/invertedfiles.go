@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/base/prefetch"
 	"github.com/feeddb/feeddb/internal/engine/index/ivf"
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
 )
@@ -33,13 +34,16 @@ const (
 
 // fileSearch is the state of a search of the inverted files. It reuses its memory.
 type fileSearch struct {
-	isStarted    bool    // For the current group.
-	boost        float64 // The highest of the entities that the search has not read otherwise. A probe assumes a usual one.
-	unreadBound  float64 // A probe skips the ranks with higher bounds, which the traversal has read.
-	scans        pool[fileScan]
-	lists        []candidate // Each has the priority of a list as its bound, the list's index as its rank, and the index of its scan.
-	matches      []ivf.Match
-	scannedCount int
+	isStarted   bool    // For the current group.
+	boost       float64 // The highest of the entities that the search has not read otherwise. A probe assumes a usual one.
+	unreadBound float64 // A probe skips the ranks with higher bounds, which the traversal has read.
+	scans       pool[fileScan]
+	lists       []candidate // Each has the priority of a list as its bound, the list's index as its rank, and the index of its scan.
+	bestLists   []candidate
+	// matches holds those of the last list, of matchedScan, until they are proposed.
+	matches, spareMatches []ivf.Match
+	matchedScan           *fileScan
+	scannedCount          int
 }
 
 // fileScan reads the inverted file of one segment.
@@ -126,13 +130,27 @@ func (s *searcher) addAllLists(target *ranking.Segment) (isCovered bool) {
 	if isScanCheaper(target.Len()*codeNanoseconds/2, scan.plan.matchRate*float64(target.Len())) {
 		return false
 	}
-	for index, list := range scan.Lists {
-		if list.Length > 0 {
-			priority := target.Bound(list.MiddleRank) + s.similarity.weight*float64(scan.EstimateBestCosine(index))
-			s.files.lists = append(s.files.lists, candidate{priority, uint32(index), uint32(s.files.scans.usedCount - 1)})
-		}
-	}
+	s.files.lists = scan.appendLists(s.files.lists, s.similarity.weight, uint32(s.files.scans.usedCount-1))
 	return true
+}
+
+// appendLists appends each list that has entries, with its best score as the priority.
+//
+//go:noinline
+func (scan *fileScan) appendLists(lists []candidate, weight float64, scanIndex uint32) []candidate {
+	target, count := scan.plan.segment, len(lists)
+	bound := target.Bound(0)
+	isFlat := bound == target.Bound(uint32(target.Len()-1))
+	lists = slices.Grow(lists, len(scan.Lists))[:count+len(scan.Lists)]
+	for index := range scan.Lists {
+		list := &scan.Lists[index]
+		if !isFlat {
+			bound = target.Bound(list.MiddleRank)
+		}
+		lists[count] = candidate{bound + weight*float64(scan.EstimateBestCosine(index)), uint32(index), scanIndex}
+		count += toInt(list.Length > 0)
+	}
+	return lists[:count]
 }
 
 // probeInvertedFiles reads the lists that are nearest to the target, and goes on as long as they add hits. It returns false if there are no files.
@@ -200,8 +218,7 @@ func (s *searcher) openFileScan(scan *fileScan) {
 // scanLists reads at least minCount entries of the lists. It evaluates candidates in rounds, because each raises the threshold for the next lists.
 func (s *searcher) scanLists(minCount int) {
 	f := &s.files
-	lists := append(f.lists[:0], s.proposed.sortRoughly(f.lists)...)
-	for len(lists) > 0 && !s.timer.hasExpired && !s.hasScannedEnough(minCount) {
+	for lists := s.takeBestLists(); len(lists) > 0 && !s.timer.hasExpired && !s.hasScannedEnough(minCount); {
 		roundEnd, targetCount := f.scannedCount+f.scannedCount/8, max(2*s.estimateMissingCount(), maxBatchLength)
 		if !s.top.isFull() {
 			roundEnd = math.MaxInt
@@ -212,9 +229,12 @@ func (s *searcher) scanLists(minCount int) {
 			}
 			s.scanList(f.scans.objects[lists[0].cursorIndex], int(lists[0].rank))
 		}
+		s.proposeFileMatches()
 		s.includeCandidates(s.proposed.take(s.top.threshold))
 		s.proposed.reset()
-		s.evaluateEligible()
+		if s.evaluateEligible(); len(lists) == 0 {
+			lists = s.takeBestLists()
+		}
 	}
 	s.approximation.readCount += f.scannedCount
 	if f.scannedCount > 0 && !math.IsInf(s.top.threshold, -1) { // Without a threshold, no estimate has rejected an entry.
@@ -222,29 +242,65 @@ func (s *searcher) scanLists(minCount int) {
 	}
 }
 
-// scanList proposes the entries of a list whose estimates reach the threshold, and that are in all clauses.
+// takeBestLists removes about an eighth of the lists, or all of a few, and returns them in order. Few searches need more.
+func (s *searcher) takeBestLists() []candidate {
+	f, minPriority := &s.files, math.Inf(-1)
+	var sample [64]float64
+	if stride := len(f.lists) / len(sample); stride >= 8 {
+		for index := range sample {
+			sample[index] = f.lists[index*stride].bound
+		}
+		slices.Sort(sample[:])
+		minPriority = sample[len(sample)*7/8]
+	}
+	f.bestLists = slices.Grow(f.bestLists[:0], len(f.lists))[:len(f.lists)]
+	count := partitionCandidates(f.lists, f.bestLists, minPriority)
+	f.lists = f.lists[:len(f.lists)-count]
+	return append(f.bestLists[:0], s.proposed.sortRoughly(f.bestLists[:count])...)
+}
+
+// scanList finds the entries of a list whose estimates reach the threshold, and proposes those of the previous list, whose bits are cached by now.
 func (s *searcher) scanList(scan *fileScan, list int) {
 	f, m, target, length := &s.files, &s.similarity, scan.plan.segment, int(scan.Lists[list].Length)
-	f.matches = scan.AppendMatches(f.matches[:0], list, func(rank uint32) float64 {
+	matches := scan.AppendMatches(f.spareMatches[:0], list, func(rank uint32) float64 {
 		return 1 + (s.top.threshold-target.Bound(rank)-f.boost)/m.weight
 	})
 	f.scannedCount += length
-	s.timer.chargeTime(cursorNanoseconds + length*codeNanoseconds + len(f.matches)*columnNanoseconds)
-	if len(f.matches) > 0 && !scan.plan.isOpen {
+	s.timer.chargeTime(cursorNanoseconds + length*codeNanoseconds + len(matches)*columnNanoseconds)
+	s.proposeFileMatches()
+	f.matches, f.spareMatches, f.matchedScan = matches, f.matches, scan
+	if len(matches) > 0 && !scan.plan.isOpen {
 		s.openFileScan(scan)
 	}
-	if len(f.matches) == 0 || scan.cursor == nil {
+	if len(matches) == 0 || scan.cursor == nil {
+		f.matches = matches[:0]
 		return
 	}
-	if firstRank := scan.plan.firstRank; firstRank >= 64 { // The earlier words of a bitmap are undefined.
-		f.matches = slices.DeleteFunc(f.matches, func(match ivf.Match) bool { return match.Rank < firstRank })
-	}
 	for _, clause := range scan.plan.clauses {
-		f.matches = keepListedMatches(f.matches, clause.getBitmap(target.WordCount(), target.WordCount()))
+		bitmap := clause.getBitmap(target.WordCount(), target.WordCount())
+		for _, match := range matches {
+			prefetch.Line(&bitmap[match.Rank/64])
+		}
 	}
-	for _, match := range f.matches {
+}
+
+// proposeFileMatches empties matches, and proposes those that are in all clauses.
+func (s *searcher) proposeFileMatches() {
+	f, matches := &s.files, s.files.matches
+	if f.matches = matches[:0]; len(matches) == 0 {
+		return
+	}
+	plan, target := f.matchedScan.plan, f.matchedScan.plan.segment
+	if plan.firstRank >= 64 { // The earlier words of a bitmap are undefined.
+		matches = slices.DeleteFunc(matches, func(match ivf.Match) bool { return match.Rank < plan.firstRank })
+	}
+	for _, clause := range plan.clauses {
+		matches = keepListedMatches(matches, clause.getBitmap(target.WordCount(), target.WordCount()))
+	}
+	for _, match := range matches {
 		if bound := target.Bound(match.Rank); bound <= f.unreadBound {
-			s.proposed.add(candidate{m.lowerBound(bound+f.boost, float64(match.Cosine)), match.Rank, scan.cursor.index})
+			target.PrefetchEntry(match.Rank)
+			s.proposed.add(candidate{s.similarity.lowerBound(bound+f.boost, float64(match.Cosine)), match.Rank, f.matchedScan.cursor.index})
 		}
 	}
 }
