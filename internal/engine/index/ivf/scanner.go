@@ -12,7 +12,7 @@ import (
 
 const (
 	// errorMargin is the number of standard deviations of an estimate's error by which Match.Cosine exceeds the estimate.
-	errorMargin = 1.5
+	errorMargin = 1.3
 	// bestEntryDeviations is about the number of standard deviations by which the best entry of a list exceeds its mean.
 	bestEntryDeviations = 2
 

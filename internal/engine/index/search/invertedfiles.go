@@ -320,7 +320,7 @@ func (s *searcher) hasScannedEnough(minCount int) bool {
 	if !s.top.isFull() || f.scannedCount < minCount {
 		return false
 	}
-	growth := 1 + 7/math.Sqrt(float64(min(s.top.limit, 50)))
+	growth := 1 + 13*math.Pow(float64(min(s.top.limit, 50)), -0.7)
 	recentCount, earlierEnd := 0, int(float64(f.scannedCount)/growth)
 	for _, kept := range s.top.hits {
 		recentCount += toInt(kept.row.foundCount > earlierEnd)
