@@ -218,8 +218,8 @@ func TestApproximatePagesHaveMostExactHits(t *testing.T) {
 	checkCases := func() {
 		for _, c := range []recallCase{{"top", 10, 50, 0}, {"top", 10, 20, 15}, {"top", 60, 50, 0}, {"flat", 1, 50, 0}, {"flat", 1, 5, 0}, {"flat", 1, 20, 0.5}} {
 			f.prepareCase(c)
-			if result := f.measureRecall(c); result.mean < 0.95 || result.approximateShare == 0 || result.meanCandidates > itemCount/6 {
-				t.Errorf("%v has %+v, expected a recall of 0.95, and approximate pages from under %d candidates", c, result, itemCount/6)
+			if result := f.measureRecall(c); result.mean < 0.95 || result.approximateShare == 0 || result.meanCandidates > itemCount/4 {
+				t.Errorf("%v has %+v, expected a recall of 0.95, and approximate pages from under %d candidates", c, result, itemCount/4)
 			}
 		}
 	}

@@ -21,7 +21,7 @@ const (
 	minScannedEntries = 8192
 	minProbedEntries  = 1536
 	// maxRecentShare is the share of the hits that the later lists of a search may have added when it ends.
-	maxRecentShare = 0.02
+	maxRecentShare = 0.025
 
 	// A search of the files reads about a tenth of their entries, each in codeNanoseconds, and takes at least minFileNanoseconds.
 	codeNanoseconds    = 2
@@ -320,10 +320,18 @@ func (s *searcher) hasScannedEnough(minCount int) bool {
 	if !s.top.isFull() || f.scannedCount < minCount {
 		return false
 	}
-	growth := 1 + 13*math.Pow(float64(min(s.top.limit, 50)), -0.7)
-	recentCount, earlierEnd := 0, int(float64(f.scannedCount)/growth)
-	for _, kept := range s.top.hits {
-		recentCount += toInt(kept.row.foundCount > earlierEnd)
+	sampleCount := s.top.limit
+	if isProbe := !math.IsInf(f.unreadBound, 1); !isProbe { // The hits of an earlier traversal say nothing about the lists.
+		sampleCount = max(s.countHitsAfter(0), min(sampleCount, 10))
 	}
-	return float64(recentCount) <= maxRecentShare*float64(s.top.limit)
+	growth := 1 + 13*math.Pow(float64(min(sampleCount, 50)), -0.7)
+	return float64(s.countHitsAfter(int(float64(f.scannedCount)/growth))) <= maxRecentShare*float64(sampleCount)
+}
+
+// countHitsAfter returns the number of hits that were found after scannedCount entries of the lists.
+func (s *searcher) countHitsAfter(scannedCount int) (count int) {
+	for _, kept := range s.top.hits {
+		count += toInt(kept.row.foundCount > scannedCount)
+	}
+	return count
 }
