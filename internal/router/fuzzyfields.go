@@ -18,5 +18,4 @@ func (a *Answer) refuseIfIndexing() {
 	if a.hasMetIndexingNode && !a.Missing.IsEmpty() && a.Refusal == nil {
 		a.Refusal = api.Errorf(api.CodeIndexNotReady, `a storage node is still indexing a fuzzy field or the rank profile; retry, or leave "prefix" and "typos" out of "text_match"`)
 	}
-	a.hasMetIndexingNode = false
 }

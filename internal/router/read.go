@@ -310,6 +310,7 @@ func (a *Answer) Release() {
 	a.reservation.Release()
 	if a.replyBytes <= maxPooledReplyBytes {
 		a.calls, a.query, a.entity.ID, a.replyBytes, a.Refusal = a.calls[:0], nil, nil, 0, nil
+		a.hasMetIndexingNode = false
 		a.DiscardedHits, a.knownLists, a.furtherTraces, a.rerankValues = nil, nil, nil, nil
 		answers.Put(a)
 	}
