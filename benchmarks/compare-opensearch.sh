@@ -3,13 +3,13 @@
 # Installs OpenSearch from conda-forge into WORK_DIRECTORY/opensearch. OpenSearch does not run as root, so root runs it as nobody.
 set -euo pipefail
 if (($# != 1)); then
-  echo "usage: [ITEM_COUNT=N] [DURATION=15s] [REPEATS=3] [FEEDDB_RATE=N] [OPENSEARCH_RATE=N] [BASE_PORT=N] $0 WORK_DIRECTORY" >&2
+  echo "usage: [ITEM_COUNT=N] [DURATION=15s] [WARMUP=2m] [REPEATS=3] [FEEDDB_RATE=N] [OPENSEARCH_RATE=N] [BASE_PORT=N] $0 WORK_DIRECTORY" >&2
   exit 2
 fi
 mkdir -p "$1"
 work_directory=$(cd "$1" && pwd)
 cd "$(dirname "$0")/.."
-: "${ITEM_COUNT:=1000000}" "${DURATION:=15s}" "${REPEATS:=3}" "${FEEDDB_RATE:=1500}" "${OPENSEARCH_RATE:=150}" "${BASE_PORT:=17100}"
+: "${ITEM_COUNT:=1000000}" "${DURATION:=15s}" "${WARMUP:=2m}" "${REPEATS:=3}" "${FEEDDB_RATE:=1500}" "${OPENSEARCH_RATE:=150}" "${BASE_PORT:=17100}"
 
 prefix="$work_directory/opensearch"
 [[ -x "$prefix/bin/opensearch" ]] || micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge opensearch
@@ -45,10 +45,16 @@ opensearch=("$work_directory/driver" --items "$ITEM_COUNT" --url "$opensearch_ur
 "${opensearch[@]}" --load --system opensearch-sorted
 curl --silent --fail --output /dev/null --request POST "$opensearch_url/videos/_forcemerge?max_num_segments=1"
 
-# Round 0 lets the JVM compile its code, and feeddb load its top tier.
-for ((round = 0; round <= REPEATS; round++)); do
-  echo "round $round"
-  for queries in search autocomplete typos; do
+# The JVM needs minutes to compile its code, and takes up to five times as much CPU meanwhile.
+for queries in autocomplete typos; do
+  for system in opensearch-sorted opensearch-scored; do
+    "${opensearch[@]}" --duration "$WARMUP" --queries "$queries" --system "$system" >/dev/null
+  done
+done
+"${feeddb[@]}" --duration "$DURATION" >/dev/null
+
+for ((round = 1; round <= REPEATS; round++)); do
+  for queries in autocomplete typos; do
     "${feeddb[@]}" --duration "$DURATION" --queries "$queries"
     for system in opensearch-sorted opensearch-scored; do
       "${opensearch[@]}" --duration "$DURATION" --queries "$queries" --system "$system"
