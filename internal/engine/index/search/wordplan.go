@@ -13,11 +13,7 @@ type wordPlan struct {
 	limits     qualityLimits // For which the plan was made.
 	isIndexed  bool          // The segment has the terms and the vocabulary of the query's fuzzy fields.
 	hasLengths bool          // It has the terms of entity.LengthKey.
-	// hasCutPrefix is set if the list of a prefix is that of its first characters, which has entities that do not match.
-	hasCutPrefix bool
-	// matchRate is the share of the ranks that has the required words so far, if those are independent.
-	matchRate float64
-	words     []wordLists // Of the words that any rank matches, except those that searcher.text requires.
+	words      []wordLists   // Of the words that any rank matches, except those that searcher.text requires.
 	// sureCount is the number of the other words that every rank of the plan may match.
 	sureCount int
 	// minPenalty is the lowest sum of penalties of a rank that matches all words.
@@ -44,7 +40,7 @@ func (s *searcher) planWords(plan *segmentPlan) bool {
 	m, words := &s.words, s.words.plans.allocate()
 	minQuality := s.computeMinQuality(plan.segment.Bound(plan.firstRank) + s.sources.maxBoost)
 	*words = wordPlan{
-		limits: m.findLimits(minQuality, 0), words: words.words[:0], matchRate: plan.matchRate,
+		limits: m.findLimits(minQuality, 0), words: words.words[:0],
 		isIndexed: plan.segment.FuzzyFields.ContainsAll(m.FuzzyFields), hasLengths: len(plan.segment.FuzzyFields) > 0,
 	}
 	plan.words = words
@@ -54,9 +50,6 @@ func (s *searcher) planWords(plan *segmentPlan) bool {
 			words.sureCount++
 		} else if lists := s.findWordLists(plan, index); lists.all != nil {
 			words.words, words.minPenalty = append(words.words, lists), words.minPenalty+int(lists.findMinPenalty())
-			if spareCount == 0 {
-				words.matchRate *= float64(lists.all.count) / float64(plan.rankCount)
-			}
 		} else {
 			spareCount--
 		}
@@ -73,14 +66,14 @@ func (s *searcher) areListsExact(plan *wordPlan) bool {
 	m := &s.words
 	for index := range m.Words {
 		word := &m.Words[index]
-		if len(word.Terms) > 1 || word.NeedsVerification() {
+		if len(word.Terms) > 1 || word.NeedsVerification() || m.expansions[index].prefixKind == prefixCut {
 			return false
 		}
 		if word.IsFuzzy() && !(plan.isIndexed && m.hasOnlyFuzzyFields) {
 			return false
 		}
 	}
-	return m.Weight == 0 && !plan.hasCutPrefix
+	return m.Weight == 0
 }
 
 // findWordLists leaves out the ways of matching whose penalties exceed the plan's limits.
@@ -92,11 +85,11 @@ func (s *searcher) findWordLists(plan *segmentPlan, index int) (lists wordLists)
 	}
 	lists.prefix = lists.exact
 	if word.IsPrefix && maxPenalty >= text.PenaltyPrefix {
-		base := lists.exact
+		expanded, base := s.expandPrefix(index), lists.exact
 		if s.words.hasOnlyFuzzyFields && len(word.Terms) == 1 {
 			base = nil // The word is a prefix of itself.
 		}
-		lists.prefix = s.uniteLists(plan, base, s.choosePrefixKeys(plan, index))
+		lists.prefix = s.uniteLists(plan, base, expanded.prefixKeys)
 	}
 	lists.all = lists.prefix
 	if word.MaxEdits > 0 && maxPenalty >= text.PenaltyOneEdit {
@@ -109,26 +102,6 @@ func (s *searcher) findWordLists(plan *segmentPlan, index int) (lists wordLists)
 		}
 	}
 	return lists
-}
-
-// choosePrefixKeys returns the keys whose lists have every entity that matches the word at index as a prefix. For a long prefix
-// those are the keys of its completions, unless testing the further texts in the list of its first characters costs less.
-func (s *searcher) choosePrefixKeys(plan *segmentPlan, index int) []uint64 {
-	expanded := s.expandPrefix(index)
-	if expanded.prefixKind == prefixIndexed {
-		return expanded.indexedKey[:]
-	}
-	listed := plan.segment.FindTerm(expanded.indexedKey[0])
-	if listed == nil {
-		return nil
-	}
-	testedCount := int(plan.words.matchRate * float64(plan.segment.CountRanks(listed)))
-	unionNanoseconds := len(expanded.completionKeys)*cursorNanoseconds + plan.segment.WordCount()
-	if expanded.prefixKind == prefixCompleted && (len(expanded.completionKeys) <= 1 || unionNanoseconds < testedCount*textCandidateNanoseconds) {
-		return expanded.completionKeys
-	}
-	plan.words.hasCutPrefix = true
-	return expanded.indexedKey[:]
 }
 
 // findRarestList returns the shortest list of terms, or false if the segment lacks one of them.

@@ -15,10 +15,9 @@ const (
 	// maxCompletions is the number of words up to which a long prefix unites their lists. Beyond it the search reads
 	// the list of the prefix's first characters, and tests the texts.
 	maxCompletions = 2048
-	// The estimated costs of matching a byte of text, of a candidate with a typical text, and of testing the words of a memtable entry.
-	matchByteNanoseconds     = 12
-	textCandidateNanoseconds = 1200
-	entryWordsNanoseconds    = 25
+	// The estimated costs of matching a byte of text, and of testing the words of a memtable entry.
+	matchByteNanoseconds  = 12
+	entryWordsNanoseconds = 25
 )
 
 // wordMatcher executes a query.TextMatch. An entity's texts decide whether it matches and with which quality.
@@ -40,20 +39,18 @@ type wordMatcher struct {
 // expansion holds the dictionary keys of the other spellings that a word matches in the view of the search.
 // Each kind is looked up when the first segment needs it.
 type expansion struct {
-	exactSignature           ranking.Signature
-	prefixKind               prefixKind
-	indexedKey               [1]uint64 // Of the word's first characters, up to entity.MaxIndexedPrefix.
-	completionKeys, typoKeys []uint64
-	hasTypoKeys              bool
+	exactSignature        ranking.Signature
+	prefixKeys, typoKeys  []uint64
+	hasPrefixes, hasTypos bool
+	prefixKind            prefixKind
 }
 
 type prefixKind uint8
 
 const (
-	prefixUnexpanded prefixKind = iota
-	prefixIndexed               // indexedKey is that of the whole word.
-	prefixCompleted             // completionKeys has all words that start with it.
-	prefixFrequent              // Those are more than maxCompletions.
+	prefixWords   prefixKind = iota // The keys are those of the words that start with the prefix.
+	prefixIndexed                   // The one key is that of the prefix.
+	prefixCut                       // The one key is that of its first characters, so its list has entities that do not match.
 )
 
 func (m *wordMatcher) isActive() bool { return m.TextMatch != nil }
@@ -84,7 +81,7 @@ func (s *searcher) prepareText() {
 			s.keys = append(s.keys, entity.TermKey(entity.TextField, term))
 		}
 		reused := &m.expansions[index]
-		*reused = expansion{exactSignature: ranking.NewSignature(s.keys), completionKeys: reused.completionKeys[:0], typoKeys: reused.typoKeys[:0]}
+		*reused = expansion{exactSignature: ranking.NewSignature(s.keys), prefixKeys: reused.prefixKeys[:0], typoKeys: reused.typoKeys[:0]}
 	}
 }
 
@@ -123,21 +120,24 @@ func (s *searcher) mayMatchEntry(sequence ranking.Sequence, bound float64) bool 
 	return spareCount >= 0
 }
 
-// expandPrefix returns the expansion of the word at index, with a prefixKind.
+// expandPrefix returns the expansion of the word at index, with its prefixKeys.
 func (s *searcher) expandPrefix(index int) *expansion {
-	spelling, expanded := s.words.Words[index].Spelling, &s.words.expansions[index]
-	addCompletion := func(completion []byte) {
-		expanded.completionKeys = append(expanded.completionKeys, entity.WordKey(s.store.Secret, completion))
-		s.timer.chargeTime(lookupNanoseconds)
+	word, expanded := &s.words.Words[index], &s.words.expansions[index]
+	if expanded.hasPrefixes {
+		return expanded
 	}
-	switch indexed := text.CutPrefix(spelling, entity.MaxIndexedPrefix); {
-	case expanded.prefixKind != prefixUnexpanded:
-	case indexed == nil || len(indexed) == len(spelling):
-		expanded.prefixKind, expanded.indexedKey[0] = prefixIndexed, entity.PrefixKey(s.store.Secret, spelling)
-	case s.view.Vocabulary.VisitCompletions(spelling, maxCompletions, addCompletion):
-		expanded.prefixKind, expanded.indexedKey[0] = prefixCompleted, entity.PrefixKey(s.store.Secret, indexed)
-	default:
-		expanded.prefixKind, expanded.indexedKey[0] = prefixFrequent, entity.PrefixKey(s.store.Secret, indexed)
+	expanded.hasPrefixes = true
+	if text.CutPrefix(word.Spelling, entity.MaxIndexedPrefix+1) == nil {
+		expanded.prefixKeys, expanded.prefixKind = append(expanded.prefixKeys, entity.PrefixKey(s.store.Secret, word.Spelling)), prefixIndexed
+		return expanded
+	}
+	isComplete := s.view.Vocabulary.VisitCompletions(word.Spelling, maxCompletions, func(spelling []byte) {
+		expanded.prefixKeys = append(expanded.prefixKeys, entity.WordKey(s.store.Secret, spelling))
+	})
+	s.timer.chargeTime(len(expanded.prefixKeys) * lookupNanoseconds)
+	if !isComplete {
+		key := entity.PrefixKey(s.store.Secret, text.CutPrefix(word.Spelling, entity.MaxIndexedPrefix))
+		expanded.prefixKeys, expanded.prefixKind = append(expanded.prefixKeys, key), prefixCut
 	}
 	return expanded
 }
@@ -145,11 +145,11 @@ func (s *searcher) expandPrefix(index int) *expansion {
 // expandTypos returns the typoKeys of the word at index.
 func (s *searcher) expandTypos(index int) []uint64 {
 	expanded := &s.words.expansions[index]
-	if !expanded.hasTypoKeys {
+	if !expanded.hasTypos {
 		s.words.typoFinder.VisitTypos(s.view.Vocabulary, &s.words.Words[index], s.timer.chargeTime, func(spelling []byte) {
 			expanded.typoKeys = append(expanded.typoKeys, entity.WordKey(s.store.Secret, spelling))
 		})
-		expanded.hasTypoKeys = true
+		expanded.hasTypos = true
 	}
 	return expanded.typoKeys
 }
