@@ -153,8 +153,10 @@ func (s *searcher) hasPlanFields() bool {
 		case query.OperatorExists, query.OperatorNotExists:
 			return int(condition.Field) < len(fields) && !fields[condition.Field].Type.HasSetRecord()
 		}
+		hasTerms := int(condition.Field) < len(fields) && fields[condition.Field].HasTerms()
+		testsTerms := hasTerms && condition.Operator != query.OperatorRange
 		return condition.Operator == query.OperatorAll || isFixedWidth(condition.Field) ||
-			(int(condition.Field) < len(fields) && fields[condition.Field].HasTerms() && condition.Operator != query.OperatorRange)
+			testsTerms
 	}
 	hasFields := profile.HalfLife <= 0 || isFixedWidth(profile.TimeField)
 	for _, weight := range profile.Weights {
