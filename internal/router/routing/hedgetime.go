@@ -54,8 +54,6 @@ func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 	switch {
 	case isUnresponsive:
 		hedge.priority = priorityEssential
-	case s.hasIdleCopy(hedge):
-		hedge.priority, isOvertaken = priorityEssential, false
 	case s.isQueued(&overdue.Call):
 		s.waitUntil(s.now.Add(minLaneTimeout))
 		return

@@ -94,12 +94,6 @@ func (s *scheduler) chooseViewerCopy(how dispatch) *Peer {
 	}
 }
 
-// hasIdleCopy reports whether the hedge of a feed's only call would go to a viewer copy whose node has no queue.
-func (s *scheduler) hasIdleCopy(hedge dispatch) bool {
-	holder := s.chooseViewerCopy(hedge)
-	return holder != nil && s.isListsOnly && holder.meanDelay < maxCopyQueueDelay
-}
-
 // prefersHomeReplica reports whether the viewer's node or one of its readers takes the lookup.
 // One that is slow leaves its share to holder, provided that the lookup needs no hits from it.
 func (s *scheduler) prefersHomeReplica(holder *Peer, how dispatch) bool {
