@@ -76,7 +76,8 @@ func (c *viewerCopies) recordReply(call *Call, reply *storageapi.QueryReply, now
 // chooseViewerCopy returns the node of the copy if the lookup that is being assigned goes there.
 func (s *scheduler) chooseViewerCopy(how dispatch) *Peer {
 	copies := &s.tracker.viewerCopies
-	if mayAsk := s.isLookup && s.HasViewerCopy; !mayAsk || how.isRemoteOnly || s.hasAskedCopy {
+	mayAsk := s.isLookup && s.HasViewerCopy && !s.hasAskedCopy
+	if !mayAsk || how.isRemoteOnly {
 		return nil
 	}
 	holder := copies.holders[s.ViewerShard]

@@ -77,7 +77,8 @@ func (w *Write) handleFenceReply(call *WriteCall, reply *storageapi.WriteReply) 
 	defer w.tracker.mutex.Unlock()
 	call.hasFailed = len(reply.Failures) > 0
 	isDown := call.hasFailed && !reply.Failures[0].Unknown && call.Peer.isUnreachable
-	if mayHaveReaders := !call.fence.isForCopy && len(call.Peer.copies) > 1; !call.hasFailed || isDown && !mayHaveReaders {
+	mayHaveReaders := !call.fence.isForCopy && len(call.Peer.copies) > 1
+	if !call.hasFailed || isDown && !mayHaveReaders {
 		w.endCall(call)
 	}
 }
