@@ -33,4 +33,8 @@ The benchmark does not combine the increments of one item as the nodes' updates 
 - A long head has a posting for most of a viewer's follows, nearly all out of reach, and each cost two cache misses. On this machine an overlapped miss costs about 25 ns, so cache lines are the measure of a search.
 - A fixed headroom of 1/16 failed where scores are dense: 500 entities lay within it, and every search gave up. It now is the range of 40 entities at the depth where searches end.
 
-Real processes are in [router-cost.md](router-cost.md).
+## Result
+
+A router takes **0.92 of its CPU** with live heads, in [paired runs](router-cost.md#method). In its profile a feed's search and the builds fell from about 22% to 13%, of which 2 to 3 are upkeep.
+Opening the lists is the largest part that remains, 5% of a router at the peak, and nearly all of that is cache misses.
+The heads of the standard workload take 31 MiB.
