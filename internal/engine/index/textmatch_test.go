@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/lab/textmatch"
@@ -154,7 +153,7 @@ func TestPrefixWithThousandsOfCompletionsIsNotTruncated(t *testing.T) {
 func TestLargeCollectionIndexesANewFuzzyFieldInTheBackground(t *testing.T) {
 	t.Parallel()
 	f := newCaptionFixture(t, false, maxReplacedEntities+1, func(number int) string { return "piano " + spellNumber(number) })
-	f.index.PostponeCompactions(time.Now().Add(time.Hour))
+	f.replaceIndex(Options{ShardCount: 4, MaxSegmentEntities: 2000}, f.saveIndex(func() {})) // Its one segment is now too large for a compaction.
 	f.setSchema(newCaptionSchema(true))
 	plan := f.newFuzzyPlan("paino lmn", query.TextMatch{Prefix: true, Typos: true})
 	f.waitUntil("the field is indexed", func() bool {

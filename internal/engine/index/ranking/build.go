@@ -87,7 +87,7 @@ func (r *Ranking) compactSegments(inputs []*Segment, weight int) {
 		return
 	}
 	build.inputs = inputs
-	if len(inputs) > 1 && !inputs[0].isFirst() {
+	if keepsPosition := len(inputs) > 1 || !inputs[0].needsRebuild(); keepsPosition && !inputs[0].isFirst() {
 		build.rankOffset = inputs[0].RankOffset
 	}
 	build.entries.Reserve(entryCount)

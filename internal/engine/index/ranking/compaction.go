@@ -105,7 +105,9 @@ func (r *Ranking) claimCompaction(ratio float64) (inputs []*Segment, weight int,
 			later = append(later, segment)
 		}
 		lacksTerms := r.group.hasOtherFuzzyFields(segment) || (segment.LacksWords && r.NeedsWords())
-		if lacksTerms || segment.needsRebuild() {
+		if lacksTerms {
+			rebuildCandidates = slices.Insert(rebuildCandidates, 0, segment)
+		} else if segment.needsRebuild() {
 			rebuildCandidates = append(rebuildCandidates, segment)
 		}
 	}
@@ -126,7 +128,9 @@ func (r *Ranking) claimCompaction(ratio float64) (inputs []*Segment, weight int,
 	if inputs == nil && len(compactable) > maxWaitingSegments {
 		inputs, isBehind = chooseCompaction(compactable, ratio, fullWeight, maxWaitingSegments*compactable[maxWaitingSegments/2].weight), true
 	}
-	if inputs == nil && len(rebuildCandidates) > 0 && rebuildCandidates[0].weight <= weightLimit {
+	// A segment that was saved under a higher memory limit can exceed maxCompactionWeight. Queries wait for its fuzzy fields, so it gets them anyway.
+	isRequired := len(rebuildCandidates) > 0 && len(r.compactionWeights) == 0 && r.group.hasOtherFuzzyFields(rebuildCandidates[0])
+	if inputs == nil && len(rebuildCandidates) > 0 && (rebuildCandidates[0].weight <= weightLimit || isRequired) {
 		inputs, isBehind = rebuildCandidates[:1], false
 	}
 	if inputs == nil {
