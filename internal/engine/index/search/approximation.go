@@ -34,12 +34,14 @@ type approximation struct {
 	readCount, nextCheckCount int
 	readRankCount             int // The result of countReadRanks at which that traversal has ended early.
 	sample                    gainSample
+	rankCounts                *rankCounts
 	tail                      query.TailEstimate // Of the groups so far.
 }
 
 func (s *searcher) resetApproximation() {
 	s.approximation = approximation{
-		isAllowed: s.similarity.hasTarget() && !s.plan.Similarity.IsExact, nextCheckCount: math.MaxInt, sample: gainSample{gains: s.approximation.sample.gains},
+		isAllowed: s.similarity.hasTarget() && !s.plan.Similarity.IsExact, nextCheckCount: math.MaxInt,
+		sample: gainSample{gains: s.approximation.sample.gains}, rankCounts: s.approximation.rankCounts,
 	}
 }
 
@@ -49,6 +51,10 @@ func (s *searcher) beginApproximation() {
 	if !a.isAllowed {
 		return
 	}
+	if a.rankCounts == nil {
+		a.rankCounts = new(rankCounts)
+	}
+	a.rankCounts.knownMask = 0
 	a.readCount, a.nextCheckCount, a.readRankCount, s.files.isStarted, s.files.scannedCount = 0, minReadCount, math.MaxInt, false, 0
 	if len(s.sources.conditions) == 0 && s.isRankOrderUseless() {
 		s.searchInvertedFiles()
@@ -134,7 +140,9 @@ func (s *searcher) isLossAcceptable(sample *gainSample) bool {
 		return false
 	}
 	limit := maxLoss * float64(len(sample.gains))
-	return sample.estimateLoss(unreadBound, limit, func(minBase float64) float64 { return max(float64(s.view.CountScoresFrom(minBase))/readCount-1, 0) }) <= limit
+	return sample.estimateLoss(unreadBound, limit, func(minBase float64) float64 {
+		return max(s.approximation.rankCounts.countFrom(s.view, minBase)/readCount-1, 0)
+	}) <= limit
 }
 
 // countReadRanks returns the number of ranks before the first unread one, whether or not they match.

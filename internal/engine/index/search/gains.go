@@ -61,3 +61,18 @@ func extrapolateRanks(view *ranking.View, tailBound float64, readCount int) func
 	growth := max(math.Pow(heldCount/float64(max(view.CountScoresFrom(tailBound+measuredRange), 1)), 1.0/measuredRange), minGrowth)
 	return func(minBase float64) float64 { return heldShare * (math.Pow(growth, tailBound-minBase) - 1) }
 }
+
+// rankCounts caches View.CountScoresFrom for scores that are rounded to a sixteenth. The checks of one search ask for the same ones.
+type rankCounts struct {
+	knownMask      uint64
+	scores, counts [64]float64
+}
+
+func (c *rankCounts) countFrom(view *ranking.View, minScore float64) float64 {
+	sixteenths := math.Floor(16 * minScore)
+	index := uint64(int64(sixteenths)) % uint64(len(c.scores))
+	if c.knownMask>>index&1 == 0 || c.scores[index] != sixteenths {
+		c.knownMask, c.scores[index], c.counts[index] = c.knownMask|1<<index, sixteenths, float64(view.CountScoresFrom(sixteenths/16))
+	}
+	return c.counts[index]
+}

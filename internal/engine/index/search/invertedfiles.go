@@ -263,7 +263,7 @@ func (s *searcher) takeBestLists() []candidate {
 func (s *searcher) scanList(scan *fileScan, list int) {
 	f, m, target, length := &s.files, &s.similarity, scan.plan.segment, int(scan.Lists[list].Length)
 	matches := scan.AppendMatches(f.spareMatches[:0], list, func(rank uint32) float64 {
-		return 1 + (s.top.threshold-target.Bound(rank)-f.boost)/m.weight
+		return 1 + (s.top.threshold-min(target.Bound(rank), f.unreadBound)-f.boost)/m.weight
 	})
 	f.scannedCount += length
 	s.timer.chargeTime(cursorNanoseconds + length*codeNanoseconds + len(matches)*columnNanoseconds)

@@ -3,6 +3,7 @@ package search
 import (
 	"math"
 
+	"github.com/feeddb/feeddb/internal/base/prefetch"
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/simd"
 	"github.com/feeddb/feeddb/internal/model/query"
@@ -82,6 +83,16 @@ func (s *searcher) defineHeadVectors() {
 // getHeadCosine returns that of an entry which computeOffsets has read, and whose vector is known.
 func (s *searcher) getHeadCosine(scan *runScan, index int) float64 {
 	return vector.ToCosine(scan.dots[index], s.similarity.target.Scale(), scan.run.Vectors.Scales[index])
+}
+
+// prefetchScore precedes copyHeadBoost. The vectors that a scan has read since the entry at index have evicted its values.
+func (scan *runScan) prefetchScore(index int) {
+	prefetch.Line(&scan.dots[index])
+	prefetch.Line(&scan.run.Vectors.Scales[index])
+	prefetch.Line(&scan.masks[index])
+	if index < len(scan.sums) {
+		prefetch.Line(&scan.sums[index])
+	}
 }
 
 // zeroOffsets is the result of computeOffsets for a head without vectors.

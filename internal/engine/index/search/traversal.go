@@ -340,6 +340,9 @@ func (s *searcher) evaluateCandidates(batch []candidate) {
 			if 4*s.rejectedCount <= 3*s.candidateCount {
 				cursor.run.PrefetchCopy(entry)
 			}
+			if s.headDefinition.HasVectorField {
+				cursor.scan.prefetchScore(headMatch(candidate.rank).index())
+			}
 		} else {
 			s.slots[index] = cursor.segment.Slot(candidate.rank)
 		}
