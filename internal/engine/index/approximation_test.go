@@ -317,3 +317,33 @@ func (f *recallFixture) benchmarkCase(b *testing.B, c recallCase, hasWrites bool
 	b.ReportMetric(result.meanCandidates, "rows")
 	b.ReportMetric(preparation.Seconds(), "prepare-s")
 }
+
+// The lists of a small segment have far centroids, and so never have the best prospects.
+func TestNewVectorIsFoundInASmallSegment(t *testing.T) {
+	const itemCount, newCount = 100_000, 6000
+	set := drawVectorSet(itemCount+newCount, 30, true)
+	added := set.items[itemCount:]
+	set.items = set.items[:itemCount]
+	f, cases := newRecallFixture(t, set, Options{}), []recallCase{{"flat", 1, 50, 0}, {"top", 30, 50, 0}}
+	for index, numbers := range added {
+		f.putItem(itemCount-1-index, numbers)
+	}
+	for target := range f.targets {
+		f.targets[target] = added[3*target+(itemCount-1+2*target)%3]
+	}
+	for _, c := range cases {
+		f.prepareCase(c)
+		missedCount := 0
+		for target := range f.targets {
+			hits, err := searchIndex(f.index, f.newPlan(c, target), f.newScope(c.limit))
+			assertion.RequireNoError(t, err)
+			id := fmt.Sprint("v", itemCount-1-3*target-(itemCount-1+2*target)%3)
+			if !slices.ContainsFunc(hits, func(hit query.Hit) bool { return string(hit.ID) == id }) {
+				missedCount++
+			}
+		}
+		if missedCount > 1 {
+			t.Errorf("%v: %d of %d pages lack the item that has the target's vector", c, missedCount, len(f.targets))
+		}
+	}
+}

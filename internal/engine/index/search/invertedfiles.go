@@ -51,6 +51,8 @@ type fileScan struct {
 	ivf.Scanner
 	plan   *segmentPlan
 	cursor *cursor // Nil until plan is open, and if nothing matches.
+	// The search has read readListCount lists, and finally reads up to minListCount.
+	readListCount, minListCount int
 }
 
 // countEntries returns the number of entries in the segments.
@@ -160,7 +162,7 @@ func (s *searcher) probeInvertedFiles() bool {
 	if !s.beginFileSearch() {
 		return f.isStarted
 	}
-	highestCosine, boostSum := float32(0), 0.0
+	boostSum := 0.0
 	for _, kept := range s.top.hits {
 		boostSum += kept.row.boost
 	}
@@ -170,24 +172,23 @@ func (s *searcher) probeInvertedFiles() bool {
 			continue
 		}
 		if scan := s.newFileScan(target); scan != nil {
-			highestCosine = f.addNearLists(scan, highestCosine)
+			f.addNearLists(scan)
 		}
 	}
-	f.lists = slices.DeleteFunc(f.lists, func(list candidate) bool { return !isNear(float32(list.bound), highestCosine) })
 	s.scanLists(minProbedEntries)
 	return true
 }
 
-func isNear(cosine, highestCosine float32) bool { return 2*cosine >= highestCosine }
-
-// addNearLists adds the lists of the last scan whose centroids are about as near as any so far, and returns the highest cosine of one.
-func (f *fileSearch) addNearLists(scan *fileScan, highestCosine float32) float32 {
+// addNearLists adds the lists of the last scan whose centroids have at least half the cosine of its nearest one.
+func (f *fileSearch) addNearLists(scan *fileScan) {
+	start, highestCosine := len(f.lists), float32(0)
 	for index := range scan.Lists {
-		if cosine := scan.GetCentroidCosine(index); isNear(cosine, highestCosine) && scan.Lists[index].Length > 0 {
+		if cosine := scan.GetCentroidCosine(index); 2*cosine >= highestCosine && scan.Lists[index].Length > 0 {
 			f.lists, highestCosine = append(f.lists, candidate{float64(cosine), uint32(index), uint32(f.scans.usedCount - 1)}), max(highestCosine, cosine)
 		}
 	}
-	return highestCosine
+	near := slices.DeleteFunc(f.lists[start:], func(list candidate) bool { return 2*list.bound < float64(highestCosine) })
+	f.lists = f.lists[:start+len(near)]
 }
 
 // newFileScan compares the target with the centroids of a segment. It returns nil if that has none.
@@ -197,7 +198,7 @@ func (s *searcher) newFileScan(target *ranking.Segment) *fileScan {
 		return nil
 	}
 	scan := s.files.scans.allocate()
-	scan.plan, scan.cursor = s.newPlan(target, 0), nil
+	scan.plan, scan.cursor, scan.readListCount, scan.minListCount = s.newPlan(target, 0), nil, 0, 0
 	scan.Reset(file, s.similarity.target, &s.similarity.prepared)
 	s.timer.chargeTime(len(file.Lists) * (dotNanoseconds + probeNanoseconds))
 	return scan
@@ -218,7 +219,8 @@ func (s *searcher) openFileScan(scan *fileScan) {
 // scanLists reads at least minCount entries of the lists. It evaluates candidates in rounds, because each raises the threshold for the next lists.
 func (s *searcher) scanLists(minCount int) {
 	f := &s.files
-	for lists := s.takeBestLists(); len(lists) > 0 && !s.timer.hasExpired && !s.hasScannedEnough(minCount); {
+	lists := s.takeBestLists()
+	for len(lists) > 0 && !s.timer.hasExpired && !s.hasScannedEnough(minCount) {
 		roundEnd, targetCount := f.scannedCount+f.scannedCount/8, max(2*s.estimateMissingCount(), maxBatchLength)
 		if !s.top.isFull() {
 			roundEnd = math.MaxInt
@@ -229,17 +231,56 @@ func (s *searcher) scanLists(minCount int) {
 			}
 			s.scanList(f.scans.objects[lists[0].cursorIndex], int(lists[0].rank))
 		}
-		s.proposeFileMatches()
-		s.includeCandidates(s.proposed.take(s.top.threshold))
-		s.proposed.reset()
-		if s.evaluateEligible(); len(lists) == 0 {
+		if s.evaluateFileMatches(); len(lists) == 0 {
 			lists = s.takeBestLists()
 		}
+	}
+	if f.setMinListCounts() {
+		f.lists = append(f.lists, lists...)
+		s.scanSmallSegments()
 	}
 	s.approximation.readCount += f.scannedCount
 	if f.scannedCount > 0 && !math.IsInf(s.top.threshold, -1) { // Without a threshold, no estimate has rejected an entry.
 		s.approximation.isApplied = true
 	}
+}
+
+func (s *searcher) evaluateFileMatches() {
+	s.proposeFileMatches()
+	s.includeCandidates(s.proposed.take(s.top.threshold))
+	s.proposed.reset()
+	s.evaluateEligible()
+}
+
+// setMinListCounts reports whether some scan has read too few lists. The few centroids of a small segment are far from every vector,
+// so its lists never compete with those of a large one. For the same recall, the lists to read grow with the square root of all lists.
+func (f *fileSearch) setMinListCounts() (isAnyShort bool) {
+	scans := f.scans.objects[:f.scans.usedCount]
+	for _, scan := range scans {
+		for _, larger := range scans {
+			if share := float64(len(scan.Lists)) / float64(len(larger.Lists)); share <= 0.5 {
+				scan.minListCount = max(scan.minListCount, int(math.Ceil(float64(larger.readListCount)*math.Sqrt(share))))
+			}
+		}
+		isAnyShort = isAnyShort || scan.readListCount < scan.minListCount
+	}
+	return isAnyShort
+}
+
+// scanSmallSegments reads the best unread lists of each scan, up to its minListCount.
+func (s *searcher) scanSmallSegments() {
+	f := &s.files
+	isSurplus := func(list candidate) bool {
+		scan := f.scans.objects[list.cursorIndex]
+		return scan.readListCount >= scan.minListCount
+	}
+	f.lists = append(f.lists[:0], s.proposed.sortRoughly(slices.DeleteFunc(f.lists, isSurplus))...)
+	for _, list := range f.lists {
+		if !isSurplus(list) && !s.timer.hasExpired {
+			s.scanList(f.scans.objects[list.cursorIndex], int(list.rank))
+		}
+	}
+	s.evaluateFileMatches()
 }
 
 // takeBestLists removes about an eighth of the lists, or all of a few, and returns them in order. Few searches need more.
@@ -266,6 +307,7 @@ func (s *searcher) scanList(scan *fileScan, list int) {
 		return 1 + (s.top.threshold-min(target.Bound(rank), f.unreadBound)-f.boost)/m.weight
 	})
 	f.scannedCount += length
+	scan.readListCount++
 	s.timer.chargeTime(cursorNanoseconds + length*codeNanoseconds + len(matches)*columnNanoseconds)
 	s.proposeFileMatches()
 	f.matches, f.spareMatches, f.matchedScan = matches, f.matches, scan

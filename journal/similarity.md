@@ -1,0 +1,38 @@
+# Similarity
+
+## Problem
+
+A score with `weight * cosine` must be ranked in the index that has the live counters, the filters and the viewer's lists. Fetching neighbours first and rescoring them misses popular items that are moderately near,
+and fetching by rank first misses near ones. [The manual](../docs/similarity.md) describes the result.
+
+## A bonus outside of every bound
+
+A cosine and a text match's quality are both terms that only an entity's row can tell. Each is added last, and a search compares the bounds of base score plus boost with its threshold minus the largest bonus.
+So no segment, head or top tier knows about them, a changed vector moves no bound, and a query without one subtracts 0. A vector is an ordinary register of 8 bits a number, so replication, backups and the tier needed no change.
+
+That proves most pages at a weight of 4. At 10 a proof reads hundreds of times as many entities as can matter, since it must allow each the cosine 1.
+
+## Ending without a proof
+
+| Option | Result |
+|---|---|
+| Bound cosines by a quantile of those read so far | With summed boosts it multiplied two worst cases. The top tier answered 3% of the personalised pages, at 8.9 times a feed's CPU |
+| Estimate the loss from the hits' own gains (`search/gains.go`) | Chosen. It needs no model of boosts or cosines, and holds for any filter. Against brute force it overestimates two to four times |
+| That estimate alone | Failed on MovieLens: the neighbours of an unpopular film are unpopular. Recall was 0.71, and 0 in the worst twentieth |
+| A final probe of the nearest lists of the inverted files | Chosen. It raised that case to 0.97 and 0.74 |
+| Switch to the inverted files when a small head ends | The head then never grew, and each query read thousands of rows |
+
+A segment's bounds have up to 2 units of slack, and are equal for its lowest 40%. Counting ranks by them overstated the loss several times, so segments also keep the scores at their steps, and heads each entry's slack.
+
+The top tier applies the same estimate to the entities that it lacks, whose number it extrapolates from its own last ranks. Each shape of query has a budget for the mean of that loss.
+
+## Inverted files
+
+| Decision | Reason |
+|---|---|
+| Lists, not a graph | A filter costs one bit test, a segment is immutable, and an entry has no links to store |
+| One file a segment, built on demand | Nothing is trained across nodes or outlives its vectors, and collections that only rank by low weights pay nothing |
+| Residuals in 2 bits a dimension, multiplied by VNNI or AVX2 | 40 bytes an entry without a codebook. Estimates are unbiased, so a margin of 1.3 standard deviations selects the rows to read |
+| Lists of 256 | Lists of 384 had a recall of 0.958 instead of 0.967 |
+| End by the hits of the later lists, not at a fixed number | One setting gives 0.96 to 0.99 on clustered, unclustered and real vectors |
+| Judge that trend by the hits that the lists gave, not by `limit` | After a traversal in rank order had found most hits, searches ended at their minimum, with a recall of 0.945 |
