@@ -52,3 +52,58 @@ The first version sent all lookups of a failed node to its copy. In the routing 
 88.5% of the answers were complete with one node paused and 83.5% with one slow, against 100% without copies.
 That node now sheds lookups to another region while its calls wait 2 to 6 ms longer than usual, which gives 100% again. Hedges and distant regions are exempt.
 "Usual" was first the median node, which of three is the copy's own when the third is slow: one seed in 18 then stayed at 82.6%. It is now the lower quartile.
+
+A lookup whose node is still working through a queue is not hedged. Hedging it to a copy without a queue ("Hedge a queued lookup to a viewer copy without a queue") was built and removed:
+it saved 8 of 9 incomplete feeds in `node-stalls`, but spent the searches' budget. Bad answers rose from 934 to 1,340 in `packet-loss`, and incomplete feeds from 263 to 491 in `overload`.
+
+## Gain
+
+`feeddb bench --network far --nodes-per-region 4 --rate 1500 --duration 12s --scenario kill-node` with 200,000 items, three alternating runs on five shared cores. Median, and the worst:
+
+| | Before | After |
+|---|---|---|
+| Complete feeds in the node's region | 72.9% (71.6) | 97.1% (96.6) |
+| Complete feeds in all regions | 91.0% (90.3) | 99.0% (98.9) |
+| Good answers while the node returns | 99.0% (98.9) | 100% |
+| `immediate` writes in the region, p90 | 230 ms | 313 ms (328), for the copy's pull from the origin |
+
+In the two runs whose time lines were read, every bad answer was in the first 1.6 s, in which the routers load the node's part of the top tier from another region.
+So one of these short runs missed the 99% of the gate. Keeping that part while its source changes would remove the rest.
+
+With near regions another region already saved most feeds, so the gain is that lookups stay, and with them read-your-writes. The routing model, summed over 10 seeds (6 for slow machines):
+
+| Fault, with 32 nodes | Lookups in another region | Incomplete feeds |
+|---|---|---|
+| Slow machines | 2,950 -> 60 | 28 -> 25 |
+| One node killed; paused | 978 -> 92; 978 -> 74 | 0 -> 0; 1 -> 0 |
+| 5% of the nodes paused | 1,451 -> 215 | 78 -> 9 |
+| 5% packet loss | 751 -> 8 | 183 -> 60 |
+
+Real processes on five shared cores, with 4 nodes a region at 2,000 queries/s, were too noisy to show more. Good answers in three runs:
+
+| | Without the copy | With it |
+|---|---|---|
+| `kill-node`; its return | 89.6, 99.99, 100; 100 each | 99.94, 100, 100; 100, 100, 99.74 |
+| `pause-node`; its return | 88.4, 100, 100; 100 each | 99.99, 99.90, 99.99; 100 each |
+| `slow-machines` | 99.96, 99.82, 100 | 100, 100, 99.98 |
+
+## Cost
+
+The first version, with 32 nodes a region, 1 million items, 20,000 viewers and 40,000 queries/s, in three alternating runs of 15 s on 32 cores. The host disturbed one run of each, so these are the other two:
+
+| | Before | After |
+|---|---|---|
+| Storage cores; all server cores | 7.8, 7.9; 14.2, 14.2 | 8.7, 9.1; 14.9, 15.7 |
+| Resident memory of 96 nodes and the routers | 14.5 GiB | 16.3, 16.9 GiB |
+| Stores | 1,300 MB | 1,300 MB, and 724 MB of copies |
+| `immediate` writes, p50; p99 in the worst region | 18 ms; 47, 51 ms | 18, 19 ms; 53, 59 ms |
+| Loading the viewers | 2.2, 2.3 s | 3.2, 3.3 s |
+
+A profile at the peak's load for each node put the copy at 9% of a storage node: applying 2%, the copy's side of the pulls 1.5%, the source's 1.3%, the outbox 1%, and the rest in sockets and the scheduler.
+Each `immediate` write costs a reply and a new pull, and so one wakeup of each of two nodes. That stands in the way of less.
+Since then buffers are reused, stacks grow once, proofs ride on the replies for such writes, and a source searches only its recent batches. These were not timed one by one.
+
+## Left open
+
+Over 18 seeds, the routing model's fault cases break a bound in 6 of 234 runs, against 8 without copies. In the four that were traced, a random burst of searches gave the nodes a queue of 15 to 44 ms,
+which admission then rightly refused or was a tick late to bound: it allows a burst of 16 reads whatever they cost, and a call costs 2.2 ms in the model.
