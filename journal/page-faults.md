@@ -59,3 +59,19 @@ At b0b1e82 on a quiet 32-core machine, one run each, with other changes to route
 
 In 6 s of the last run, the longest run of faults was 4.5 ms in a background build, 3 ms in an apply (the identity table) and 1 ms in a search.
 All were in small pages of the Go heap.
+
+## Huge pages under load, on a large node
+
+In a profile of a node with 31 million items under the peak, a third of a search was prefetches that waited for page walks. On another virtual machine, whose memory had been used before,
+511 huge pages took a median of 0.1 ms each and at most 1.8. So the stall belongs to some hosts and moments, and the gain to all large indexes.
+
+A process with an index of 2 million entities now populates huge pages one at a time, and times each. One that takes 2 ms gives small pages to all buffers for 1,000 times as long, up to a minute.
+A slow host thus stalls the address space for about 0.1% of the time. Smaller nodes are unchanged, because dozens of them may share a machine.
+
+| `BenchmarkDense -live -searched`, 12 million items, 3 runs side by side on a busy machine | CPU µs of an unproven search: median, worst | p99: median, worst |
+|---|---|---|
+| Small pages | 56, 68 | 159, 177 |
+| Huge pages until one is slow | 37, 45 | 87, 104 |
+
+In one of the three pairs the two were equal, so the gain is uncertain. It was not measured on a host whose pages are slow.
+`MADV_COLLAPSE` afterwards was not tried: it takes the same new page, while it holds the address space's lock for writing.

@@ -111,6 +111,10 @@ reading phase it fell from 1.02 to 1.21 times that to 0.91 to 0.98. The full siz
 **The target is missed.** 5.9 µs on 3 cores is 123 s without any idle time or download. About 2.7 µs are the build, as in a rebuild, and the rest is decoding each entity twice and writing and reading its table.
 Indexing from the stream would save about 1 µs, but must hold back checkpoints, evictions and deletions while it stages. Only copying a peer's segments would change the order of magnitude, and those mix all of its shards.
 
+A later profile of an installation of 10 million items, at 6.0 µs each on 2.6 of 3 cores, is flat: 35% is the build, 29% putting the entities, 18% staging, and 4.5% a compaction in which Pebble rewrites
+the installed tables, probably for their range deletions. Scoring a build's entries, which ran on one core, now uses all. In three alternating builds of 6 million items on four busy cores, that kept 3.5 of them in use
+(worst 3.5) instead of 3.2. Their wall times were within the noise. Leaving out the range deletions for an empty shard was not built, because the shard can gain records between its staging and its installation.
+
 ## Not done
 
 - **A further rank profile still took 80 bytes an item,** until [it left out its words](further-profiles.md). Postings are in the order of the profile, so profiles cannot share them. Words and their signatures are about two thirds of that.
