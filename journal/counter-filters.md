@@ -67,6 +67,9 @@ CPU µs of `BenchmarkDense` after its warm-up. The first two columns are the med
 | No item lacks the caption that `"exists": false` tests | | | 5.5; 11 |
 | `any` of two counters that few items reach | | | 18; 59 |
 
+With 62.5 million items loaded in bulk, one run gave 25, 3.9, 19 and 5.8 µs for the first four rows, with p99s under 0.1 ms and the earlier checksums.
+The lists of the last row were not complete after 6 s of warm-up. Its mean was 6.5 ms, because searches without them take 0.4 s.
+
 In real processes with 6 million items, on four shared cores at 500 queries a second for each node, `few-views` and `hidden-gems` were 100% good in one run, and the former's p99 on the node was 0.5 ms.
 
 A wrong guess: with the lists built, a rare `exists` still read every row. Its head had grown to hold all entries, and knows no list. A search now skips the head if its lists have under a sixteenth of the ranks.

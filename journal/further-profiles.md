@@ -27,7 +27,7 @@ A collection with a fuzzy field always has all words.
 | Bytes an item | 78 | 33 |
 | Mean CPU of a search that no top tier proves; p99 | About 20 µs, from [earlier runs](dense-search.md) | 28 µs; 141 µs, before it has its words |
 
-A build of those segments also analyzes no text.
+With 62.5 million items, one run gave 32 bytes, 284 for the whole index instead of 330, and 57 µs with a p99 of 318, against 26 and 79 for the default profile. A build of those segments also analyzes no text.
 
 ## What stands in the way
 
