@@ -28,6 +28,7 @@ A collection with a fuzzy field always has all words.
 | Mean CPU of a search that no top tier proves; p99 | About 20 µs, from [earlier runs](dense-search.md) | 28 µs; 141 µs, before it has its words |
 
 With 62.5 million items, one run gave 32 bytes, 284 for the whole index instead of 330, and 57 µs with a p99 of 318, against 26 and 79 for the default profile. A build of those segments also analyzes no text.
+The first version still did, because it set the flag too late. Correcting that took a build of 6 million items with two profiles from 19.0 s of CPU (worst 20.6) to 15.3 (17.9), in three alternating runs on busy cores.
 
 ## What stands in the way
 

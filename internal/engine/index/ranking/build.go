@@ -297,14 +297,14 @@ func (b *build) indexPart(part *buildPart) {
 	if output.isFirst() {
 		output.Columns = b.newColumns(part.entries)
 	}
+	output.FuzzyFields = b.group.GetFuzzyFields()
+	output.LacksWords = b.mayOmitWords(output)
 	builder := segment.NewBuilder(len(part.entries), len(rangeFields))
 	var (
 		row        entity.Row
 		terms      = entity.Terms{ConsumeBlobKeys: builder.AddWords, OmitsWords: output.LacksWords}
 		columnKeys []uint64
 	)
-	output.FuzzyFields = b.group.GetFuzzyFields()
-	output.LacksWords = b.mayOmitWords(output)
 	fuzzy := newFuzzyCollector(output.FuzzyFields)
 	b.forEachBatch(part.entries, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
 		if builder.CountPostings() > b.group.maxPostingCount {
