@@ -1,0 +1,61 @@
+# The tail of storage nodes at the peak
+
+## Problem
+
+With 10 million items and 60 s at 60,000 queries/s, the p99 of writes was 0.4 to 1 s, against 70 ms in runs of 8 s with 1 million.
+The [time table](time-table.md) guessed that some cores were full while others idled.
+
+## Method
+
+A temporary build logged every commit, apply and timer that took over 30 ms, every checkpoint, and each node that a router left out of a frame.
+A script sampled each core's idle time, and `perf` attributed each second of a core to a kind of work.
+
+Most steps were taken on a model of an eighth of the peak, on 7 cores of a machine that others used too: 4 nodes a region with the intervals of 32, six nodes on a core,
+1.25 million items and 7,500 queries/s. Each node thus had the data and the writes of the peak. The model had the same tail: a p99 of 440 ms for `immediate` writes.
+
+## What makes a write take 400 ms
+
+**A full core, and nothing else.** Stalls hit all six nodes of a core together, with or without a checkpoint. The disk was not the cause: the same nodes' applies were slow too, and the other core's commits were not.
+A node has one processor, and polls for input only when it has nothing left to run. On a full core one such cycle takes 30 to 60 ms, and a write passes about eight:
+its arrival, the push, the partner's previous commit and its own with two requests each, the confirmation. With the core half idle, the model passed every gate, with a p99 of 23 ms.
+
+The table's 339 ms for "a node's part" also counted the warm-up, in which the routers load their top tiers.
+
+So the question is what fills a core whose mean load is 75%:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Seven nodes on six of the 15 cores, and the nodes of popular items | Those cores were 83 to 91% busy and the others 71 to 78%. Nodes used 0.10 to 0.17 cores on average, and up to 0.28 for seconds | The launcher [exchanges nodes by their load](core-assignment.md#exchanging-nodes-by-their-load) |
+| The import's write buffers | Checkpoints were 14% of the nodes' CPU in the first 24 s, nearly all of it viewers' sets. A steady checkpoint is 2% | A node without entries or queries for 200 ms saves a large buffer at once, at full speed |
+| A checkpoint's share of a fifth of a core | Two of them fill a core that is 60% busy | After a slice whose yield shows that other work is waiting, the pause is 11 ms instead of 1 |
+| Routers called a slow node singly | Up to 20% of the routes were left out of the frames, as having a long tail or packet loss. Sockets and queries then took 26% of the model's core instead of 19%, so a core that had once been full stayed so | A busy or refusing router keeps such a node in its frames. Replies out of order count as packet loss only if the node answered quickly |
+| Resent adds | One op in 100 is sent twice. Its hidden version invalidated the viewer's cached list: 6% of lookups missed, for 4.4% of the CPU and a second reply for each frame | The list stays valid unless a remove of that element could win |
+| Growing the stacks of short-lived goroutines | 2.2% of the CPU | One step at the goroutine's start, which left 0.6% |
+
+The shares in that table are from single profiles of the model, whose CPU time varied by a third with the machine's other users.
+
+The first version of the rule for resent adds was wrong, and its randomized test found that at seed 69: the cache forgot a remove that had lost to a later add,
+and the resent copy then lowered that add below it. Such removes now raise the list's bound.
+
+## Admission
+
+At the peak, 82% of the refusals came from a router that considered itself saturated while its cores were 78% busy. It predicts a read's latency from the reads in progress,
+and a batch of 16 ms holds half of the 30 ms that it allows. In the model of `batchedrouter_test.go`, with batches of 16 ms:
+
+| Part of the interval that is added to the limit | Good at a load of 0.97 | 1.05 | 1.25 | 2 | Late at 1.25 |
+|---|---|---|---|---|---|
+| None | 95.7% | 87.6% | 71.5% | 38.5% | 0.1% |
+| A quarter | 95.7% | 86.8% | 71.5% | 38.6% | 0.4% |
+| **Half** | 96.8% | 89.1% | 72.9% | 38.6% | 0.4% |
+| Three quarters | 97.2% | 89.5% | 69.8% | 37.8% | 3.9% |
+
+I had expected the limit to explain the idle fifth. It explains 1.5 points.
+
+## What is left of a node's cost
+
+Of the model's CPU in a steady state, with the viewer copy: applying entries 17%, sockets and TLS 16%, queries 15% (about 20% at the real peak, which has three times the searches for each node),
+the viewer copy 7%, commits with the kernel's workers 7%, the Go scheduler and the event loop 7%, admitting and replicating writes 6%, the top tier's updates 3%, and background work 5%.
+
+No function has over 1.6%. Allocation is 3% in over 30 places, prefetching 7% in as many, and a node sends 100 replication messages a second where its rounds and single writes need about 90.
+The counts are thus near those of the design, and each step costs two to three times the [roofline](roofline.md)'s estimate, because six nodes share a core and its cache.
+A shorter encoding of a scatter's queries and empty replies could save at most the 1.5% that they take, so it was not built.
