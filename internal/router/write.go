@@ -133,9 +133,6 @@ func (r *Router) Write(batch *request.Batch, caller Caller) (routing.WriteResult
 	if batch.IsEventual {
 		activeCount = &r.eventualWriteCount
 	}
-	// The reads of a batch resume together, and would add milliseconds to each wait of an immediate write.
-	caller.Task.SetUrgent(!batch.IsEventual)
-	defer caller.Task.SetUrgent(false)
 	state.write.Begin(r.tracker, batch, now)
 	if !r.acceptsWriteFrames() {
 		state.write.SkipFences()

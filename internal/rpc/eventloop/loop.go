@@ -22,8 +22,7 @@ const (
 	// Writing to all of them would otherwise take several times as long as the round.
 	roundTimePerWriter = 50 * time.Microsecond
 	maxWideRoundTime   = 5 * time.Millisecond
-	// Arrivals alternate with other tasks until the loop has been busy for maxBurstTime. Then one task in arrivalPeriod is an arrival.
-	maxBurstTime      = 20 * time.Millisecond
+	// arrivalPeriod is the number of tasks among which at least one is an arrival.
 	arrivalPeriod     = 8
 	maxIdleCoroutines = 1024
 )
@@ -36,18 +35,17 @@ type Loop struct {
 	manualWakeups chan struct{} // Set only in a ManualLoop.
 
 	mutex spinningMutex
-	// The queues are in order of priority. Urgent tasks get every other turn, so they do not wait for a burst of ready ones.
-	// In an overload new input from clients follows the work in progress, which would otherwise
+	// The queues are in order of priority. New input from clients follows the work in progress, which would otherwise
 	// time out behind it. Flushes come last, so that one write carries the output of a whole round.
-	urgent, ready, arrivals, flushes taskQueue
-	popCount                         int
-	writerCount                      int // The flush tasks woken since the last flush.
-	timers                           timers
-	workers                          workerPool
-	lastPoll                         time.Duration // By readClock.
-	roundStart                       time.Duration // When a worker first looked for tasks after the last flush, or 0 before that.
-	connections                      []*connection // Indexed by descriptor.
-	idleCoroutines                   []*coroutine
+	ready, arrivals, flushes taskQueue
+	popCount                 int
+	writerCount              int // The flush tasks woken since the last flush.
+	timers                   timers
+	workers                  workerPool
+	lastPoll                 time.Duration // By readClock.
+	roundStart               time.Duration // When a worker first looked for tasks after the last flush, or 0 before that.
+	connections              []*connection // Indexed by descriptor.
+	idleCoroutines           []*coroutine
 	// isIdle is set while the only awake worker sleeps for longer than batchInterval, and so must be interrupted.
 	isIdle   bool
 	isClosed bool
@@ -111,11 +109,7 @@ func (l *Loop) collectTasksLocked(events *eventBuffer, timeout time.Duration) {
 	l.timers.expire(readClock(), l.wakeLocked)
 }
 
-func (l *Loop) countRoundTasksLocked() int {
-	return l.urgent.length + l.ready.length + l.arrivals.length
-}
-
-func (l *Loop) countTasksLocked() int { return l.countRoundTasksLocked() + l.flushes.length }
+func (l *Loop) countTasksLocked() int { return l.ready.length + l.arrivals.length + l.flushes.length }
 
 func (l *Loop) hasTasksLocked() bool { return l.countTasksLocked() > 0 }
 
@@ -124,7 +118,7 @@ func (l *Loop) hasTasksLocked() bool { return l.countTasksLocked() > 0 }
 func (l *Loop) runRoundLocked() (hasFlushed bool) {
 	now := readClock()
 	for !l.isRoundOverLocked(now) {
-		if l.countRoundTasksLocked() > 0 {
+		if l.ready.length+l.arrivals.length > 0 {
 			now = l.runTaskLocked(l.popTaskLocked(), now)
 		} else if l.workers.runningCount > 0 {
 			return false
@@ -150,19 +144,10 @@ func (l *Loop) getRoundTimeLocked() time.Duration {
 
 func (l *Loop) popTaskLocked() *Task {
 	l.popCount++
-	queues := [...]*taskQueue{&l.ready, &l.arrivals, &l.urgent}
-	switch {
-	case l.popCount%2 == 1:
-		queues = [...]*taskQueue{&l.urgent, &l.ready, &l.arrivals}
-	case l.popCount%arrivalPeriod == 0, l.workers.busyTime < maxBurstTime:
-		queues = [...]*taskQueue{&l.arrivals, &l.ready, &l.urgent}
+	if l.ready.length == 0 || (l.arrivals.length > 0 && l.popCount%arrivalPeriod == 0) {
+		return l.arrivals.pop()
 	}
-	for _, queue := range queues[:len(queues)-1] {
-		if queue.length > 0 {
-			return queue.pop()
-		}
-	}
-	return queues[len(queues)-1].pop()
+	return l.ready.pop()
 }
 
 // resumeLocked runs a task, without the mutex, until it waits or its step returns.
@@ -209,7 +194,7 @@ func (l *Loop) releaseCoroutineLocked(t *Task) {
 
 func (l *Loop) wakeLocked(t *Task) { l.wakeIntoLocked(t, nil) }
 
-// wakeIntoLocked uses the task's own queue if queue is nil, or if the task is urgent.
+// wakeIntoLocked uses the task's own queue if queue is nil.
 func (l *Loop) wakeIntoLocked(t *Task, queue *taskQueue) {
 	switch t.state {
 	case stateDetached:
@@ -218,11 +203,8 @@ func (l *Loop) wakeIntoLocked(t *Task, queue *taskQueue) {
 		if t.queue == &l.flushes {
 			l.writerCount++
 		}
-		if queue == nil || t.queue == &l.urgent {
-			queue = t.queue
-		}
 		l.timers.remove(t)
-		l.enqueueLocked(t, queue)
+		l.enqueueLocked(t, cmp.Or(queue, t.queue))
 	case stateRunning:
 		t.state = stateWoken
 	}

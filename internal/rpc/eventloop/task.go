@@ -86,17 +86,6 @@ func (l *Loop) NewFlushTask() *Task {
 	return t
 }
 
-// SetUrgent decides whether the task passes the others that are ready. It is for short tasks, and not for flush tasks.
-func (t *Task) SetUrgent(isUrgent bool) {
-	switch {
-	case t.loop == nil:
-	case isUrgent:
-		t.queue = &t.loop.urgent
-	default:
-		t.queue = &t.loop.ready
-	}
-}
-
 // Run runs body on the loop, and returns when it does. Every other task of the loop may be delayed while body
 // runs, so body must use RunBlocking for long work, and for any wait other than Wait and its own connection's I/O.
 func (t *Task) Run(body func()) {

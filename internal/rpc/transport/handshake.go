@@ -157,7 +157,6 @@ func (t *Transport) dialNode(ctx context.Context, node shardmap.Node, class Clas
 	if err != nil {
 		return nil, err
 	}
-	dialed.readerTask.SetUrgent(class == ClassWrite)
 	if config := t.getTLS(); config != nil {
 		config = config.Clone()
 		config.ServerName = string(to)
