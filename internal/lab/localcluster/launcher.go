@@ -79,9 +79,6 @@ func (l *launcher) launchCluster(ctx context.Context) (*Cluster, error) {
 			return nil, err
 		}
 	}
-	if len(l.listPinnedProcesses()) > 0 {
-		go l.balanceCores()
-	}
 	l.control, err = startControlServer(l)
 	if err != nil {
 		return nil, err

@@ -88,9 +88,6 @@ func (l *launcher) startMemberLocked(m *member) error {
 	if err != nil {
 		return fmt.Errorf("start node %s: %w", m.node.ID, err)
 	}
-	if assignment.isPinned() {
-		started.pinned = &pinnedNode{region: m.node.Region, core: assignment.cores[0]}
-	}
 	m.process = started
 	return nil
 }

@@ -25,7 +25,6 @@ type process struct {
 	command  *exec.Cmd
 	exited   chan struct{} // Closed once the process has been reaped.
 	isPaused atomic.Bool
-	pinned   *pinnedNode // Nil unless the node has one core of the shared ones. After the start only the balancer uses it.
 	// isExitExpected is set before the launcher ends the process.
 	isExitExpected atomic.Bool
 }

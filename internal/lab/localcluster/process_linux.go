@@ -2,9 +2,7 @@ package localcluster
 
 import (
 	"syscall"
-	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -36,21 +34,4 @@ func setThreadAffinity(cores []int) {
 		set.Set(core)
 	}
 	_ = unix.SchedSetaffinity(0, &set)
-}
-
-// readCPUTime returns the CPU time of all threads of a process, or 0 if it has exited.
-func readCPUTime(processID int) time.Duration {
-	var cpuTime unix.Timespec
-	_ = unix.ClockGettime(int32(^processID<<3|2), &cpuTime) // The clock that clock_getcpuclockid returns.
-	return time.Duration(cpuTime.Nano())
-}
-
-// moveProcess pins the threads of a process to core. It ignores errors, because they only cost CPU.
-func moveProcess(processID, core int) {
-	var set unix.CPUSet
-	set.Set(core)
-	threads, _ := procfs.AllThreads(processID)
-	for _, thread := range threads {
-		_ = unix.SchedSetaffinity(thread.PID, &set)
-	}
 }

@@ -2,10 +2,7 @@
 
 package localcluster
 
-import (
-	"syscall"
-	"time"
-)
+import "syscall"
 
 // getProcessAttributes keeps the terminal's signals from a node. When the launcher dies, the process group
 // of a paused node is orphaned, and the kernel ends it with SIGHUP.
@@ -16,7 +13,3 @@ func setThreadAffinity([]int) {}
 
 // ListCores returns the cores that this process may use, or none where that is unknown.
 func ListCores() []int { return nil }
-
-func readCPUTime(int) time.Duration { return 0 }
-
-func moveProcess(int, int) {}

@@ -18,11 +18,6 @@ type coreAssignment struct {
 	cores []int // Empty where affinity is not supported.
 }
 
-// isPinned reports whether the node has one of several cores, together with other nodes.
-func (a coreAssignment) isPinned() bool {
-	return len(a.cores) == 1 && a.share.CoreCount > 1 && a.share.NodeCount > 1
-}
-
 func (l *launcher) assignCores(m *member) coreAssignment {
 	isRouter, nodeIndex := m.node.HasRole(shardmap.RoleRouter), 0
 	for index := 0; index < len(l.members) && l.members[index] != m; index++ {
