@@ -23,6 +23,9 @@ const (
 	minBusyRouterCalls = 9
 	// Both counts are for up to usualFanOut nodes. A batch of a larger region wakes more nodes, so it is busy with fewer calls to each.
 	usualFanOut = 32
+	// From minLargeFanOut nodes on, a long batch needs only minCallsPerNode from all routers together.
+	// A few refusals would otherwise end the batches, and each remaining read would wake every node.
+	minLargeFanOut = 3 * usualFanOut
 	// The interval is at most batchIntervalPerNode for each storage node, since few nodes are cheap to wake.
 	batchIntervalPerNode = 450 * time.Microsecond
 	// A batch of over maxCallsPerNode saves little, and is a queue on every node.
@@ -91,13 +94,23 @@ func (b *batcher) chooseInterval() time.Duration {
 		interval /= 2
 	}
 	sharesWakeups := scaleDuration(callSpacing, minCallsPerNode) <= time.Duration(max(b.routerCount/2, 1))*interval
-	if b.fanOut < minBatchedFanOut || b.overlapShare < minReadOverlap || !sharesWakeups {
+	switch {
+	case b.fanOut < minBatchedFanOut || b.overlapShare < minReadOverlap:
 		return 0
-	}
-	if interval == maxBatchInterval && minLongBatchCalls*b.getScaledCallSpacing() <= time.Duration(b.routerCount)*interval && !b.needsSlack() {
+	case interval == maxBatchInterval && b.isWorthLongBatches(callSpacing) && !b.needsSlack():
 		return longBatchInterval
+	case sharesWakeups:
+		return interval
 	}
-	return interval
+	return 0
+}
+
+func (b *batcher) isWorthLongBatches(callSpacing time.Duration) bool {
+	routerCount := time.Duration(b.routerCount)
+	if b.fanOut >= minLargeFanOut {
+		return scaleDuration(callSpacing, minCallsPerNode) <= routerCount*longBatchInterval
+	}
+	return minLongBatchCalls*b.getScaledCallSpacing() <= routerCount*maxBatchInterval
 }
 
 // needsSlack reports whether reads need their time for hedges more than the region needs its processors.

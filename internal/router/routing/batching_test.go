@@ -117,3 +117,12 @@ func TestLargeRegionHasLongBatchesWithFewerCallsToEachNode(t *testing.T) {
 		}
 	}
 }
+
+func TestVeryLargeRegionBatchesRareReads(t *testing.T) {
+	for fanOut, expected := range map[int]time.Duration{usualFanOut: 0, minLargeFanOut: longBatchInterval} {
+		b := batcher{fanOut: fanOut, routerCount: 2, readSpacing: 10 * ms, callShare: 1, overlapShare: 1}
+		if actual := b.chooseInterval(); actual != expected {
+			t.Errorf("%d nodes: interval = %v, expected %v", fanOut, actual, expected)
+		}
+	}
+}
