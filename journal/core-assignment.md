@@ -70,3 +70,19 @@ With 32 nodes, the whole peak needs about 11.6 cores of routers, 11 of storage a
 and storage nodes, which wake together, time out on 13. So over 6 cores stay idle, most of them the storage nodes', while routers refuse. Every layout that lent those to the routers lost more than it gained, or was unstable.
 
 An earlier guess was that the kernel does not wake a thread on a halted virtual CPU. A C program with three threads and the same pattern of wakeups waited for none of six idle cores.
+
+## Exchanging nodes by their load
+
+Cores with seven nodes were 83 to 91% busy at the peak and those with six 71 to 78%, and [a full core makes the tail](storage-tail.md). Sharing cores does not help.
+In one run at 55,000 queries/s, nodes waited for a core 34 and 48 s a second when pinned, 59 with two cores each, and 116, 159 and 199 in groups of 3, 5 and 15 cores.
+
+The commit "Exchange pinned storage nodes between cores by their load" measured each node's CPU time twice a second, and exchanged nodes of one region between the fullest core and another.
+Two clusters with 1.5 million items alternated it with the fixed layout every 3 s, at 55,000 queries/s:
+
+| Layout | Good, first host | `immediate` p99 in region a, ms | Good, with no steal | p99 |
+|---|---|---|---|---|
+| Fixed | 82, 61, 86% | 74, 747, 88 | 95, 98, 94% | 88, 58, 165 |
+| Exchanged | 77, 83, 84% | 98, 76, 210 | 94, 87, 98% | 463, 546, 94 |
+
+It gained nothing, and the commit "Leave pinned storage nodes on their first cores" removes it. My explanation, which was not tested: the load moves faster than it is measured. A popular item,
+a collection or a segment's build fills a core for a few hundred milliseconds, which is all that a p99 needs, and on a full core every node measures the same share.

@@ -25,10 +25,10 @@ So the question is what fills a core whose mean load is 75%:
 
 | Cause | Evidence | Change |
 |---|---|---|
-| Seven nodes on six of the 15 cores, and the nodes of popular items | Those cores were 83 to 91% busy and the others 71 to 78%. Nodes used 0.10 to 0.17 cores on average, and up to 0.28 for seconds | The launcher [exchanges nodes by their load](core-assignment.md#exchanging-nodes-by-their-load) |
+| Seven nodes on six of the 15 cores, and the nodes of popular items | Those cores were 83 to 91% busy and the others 71 to 78%. Nodes used 0.10 to 0.17 cores on average, and up to 0.28 for seconds | None. [Exchanging nodes by their load](core-assignment.md#exchanging-nodes-by-their-load) gained nothing |
 | The import's write buffers | Checkpoints were 14% of the nodes' CPU in the first 24 s, nearly all of it viewers' sets. A steady checkpoint is 2% | A node without entries or queries for 200 ms saves a large buffer at once, at full speed |
 | A checkpoint's share of a fifth of a core | Two of them fill a core that is 60% busy | After a slice whose yield shows that other work is waiting, the pause is 11 ms instead of 1 |
-| Routers called a slow node singly | Up to 20% of the routes were left out of the frames, as having a long tail or packet loss. Sockets and queries then took 26% of the model's core instead of 19%, so a core that had once been full stayed so | A busy or refusing router keeps such a node in its frames. Replies out of order count as packet loss only if the node answered quickly |
+| Routers called a slow node singly | Routers left a node out of a batch up to 2,600 times a second, as having a long tail or packet loss. Sockets and queries then took 25 to 30% of the model's core instead of 19%, so a core that had once been full stayed so | A busy or refusing router keeps such a node in its frames. Replies out of order count as packet loss only if the node answered quickly |
 | Resent adds | One op in 100 is sent twice. Its hidden version invalidated the viewer's cached list: 6% of lookups missed, for 4.4% of the CPU and a second reply for each frame | The list stays valid unless a remove of that element could win |
 | Growing the stacks of short-lived goroutines | 2.2% of the CPU | One step at the goroutine's start, which left 0.6% |
 
@@ -50,6 +50,34 @@ and a batch of 16 ms holds half of the 30 ms that it allows. In the model of `ba
 | Three quarters | 97.2% | 89.5% | 69.8% | 37.8% | 3.9% |
 
 I had expected the limit to explain the idle fifth. It explains 1.5 points.
+
+## No gain
+
+Clusters of 32 nodes a region on 32 cores, with 1.5 million items at 55,000 queries/s, changed their variant every 3 s. Each cell has a variant's three phases.
+
+| Variant | Good | `immediate` p50 in region a, ms | p99 | Storage cores |
+|---|---|---|---|---|
+| First cluster, as it is | 95, 98, 96% | 25, 24, 24 | 131, 92, 112 | 11.0, 10.5, 11.7 |
+| A router runs immediate writes and their replies ahead of a batch's reads | 94, 87, 98% | 21, 32, 24 | 463, 546, 94 | 10.1, 11.8, 11.8 |
+| That, and new requests alternate with those reads | 93, 93, 98% | 24, 22, 22 | 125, 95, 55 | 11.9, 11.2, 10.7 |
+| Second cluster, like the second row | 94, 86, 96% | 27, 34, 24 | 61, 436, 64 | 10.9, 12.9, 10.8 |
+| Nodes in `SCHED_NORMAL` | 94, 86, 92% | 25, 39, 27 | 66, 122, 69 | 11.2, 12.9, 11.3 |
+| A node polls for input every 0.4 ms within a frame | 91, 83, 94% | 27, 38, 27 | 133, 226, 73 | 11.0, 12.6, 12.1 |
+| Batches of 8 ms instead of 16 | 93, 86, 87% | 27, 38, 38 | 70, 306, 113 | 11.8, 12.2, 13.2 |
+
+The second and third rows are the commit "Run immediate writes ahead of a batch's reads in a router", which "Remove the urgent queue of the event loop" removes. No order of work helps while the cores are this full.
+
+`immediate-writes` at 12,000 queries/s, with no steal and all answers good but two:
+
+| Rounds | Storage cores | Router cores | Write p50 in region a, ms | p99 |
+|---|---|---|---|---|
+| None, as it is | 11.8, 11.7, 11.8 | 4.1, 4.3, 4.2 | 28, 29, 28 | 52, 177, 45 |
+| 4 ms | 11.3, 11.2, 11.2 | 4.2, 4.2, 4.1 | 30, 28, 28 | 138, 44, 62 |
+| 6 ms | 11.5, 10.9, 10.7 | 4.7, 4.1, 4.1 | 36, 28, 27 | 125, 47, 43 |
+| 9 ms | 11.4, 11.3, 10.3 | 6.0, 4.2, 4.0 | 36, 32, 29 | 66, 58, 43 |
+
+That is 750 good answers/s per core, against 697 for 88cf0e3 on another host, and no variant meets the gate of 32 ms. A batch calls 31 nodes and waits for the slowest, on cores that are 78% busy.
+Sockets, commits and the scheduler were 62% of the nodes' CPU in an earlier run, and applying the ops 7%.
 
 ## What is left of a node's cost
 
