@@ -50,5 +50,9 @@ Far past saturation the checker found outdated counters in answers from Redis's 
 
 Not tried: sharding Redis by language, which raises its capacity but not its work per core, and a client that parses without allocating.
 
+A repeat for 0.4.0 alternated the two systems three times on the same six cores of a busy machine, with 500,000 items and 6 s at each of three rates. feeddb had 3 nodes and one router a region.
+The best figure at any rate was 295, 255 and 299 good answers/s per core for three pipelined copies, and 3,705, 2,686 and 4,088 for feeddb: **12.6 times** in the median and 10.5 in the worst run.
+The target of 15 is missed. No answer was wrong. Both systems lost answers to the machine's pauses, so the figures are without gates. Six cores carry only a quarter of the peak, which was not run.
+
 A repeat at 3b520c5 on a slow host gave 1,561 good answers/s per core at 20,000 queries/s, with the write gate failed, against 294 for three pipelined
 copies and 306 for one: 5.3 and 5.1 times. Its higher rates are void, because other clusters had started on the machine.

@@ -172,6 +172,41 @@ func TestLiveHeadGrowsWhileSearchesPassItsFloorAndIsEvictedWhenUnused(t *testing
 	})
 }
 
+func TestLiveHeadFindsAFollowedEntityAtAnyDepth(t *testing.T) {
+	f, _ := newLiveHeadFixture(t, liveHeadTestBytes)
+	putFollowed := func(id, language string, views int64) {
+		f.putEntity(id, f.newValues(map[string]schema.Value{
+			"views": schema.CounterValue(views), "language": schema.StringValue(schema.TypeKeyword, language), "creator": schema.StringValue(schema.TypeKeyword, id),
+		}))
+	}
+	plan := f.drawFeed()
+	checkFollowedIsFirst := func(id string, boost float64, isInHead bool) {
+		t.Helper()
+		plan.Sources[0] = query.Source{Condition: f.newInCondition("creator", id), Boost: boost}
+		if hits := f.checkSearch(plan, f.newScope(10)); string(hits[0].ID) != id || f.isAnsweredByLiveHead(plan, f.newScope(10)) != isInHead {
+			t.Errorf("the first hit is %s, expected %s, and that a live head answers: %t", hits[0].ID, id, isInHead)
+		}
+	}
+	// The head doubles once or twice, and then ends at about 15,800 or 7,600 views. Its top terms end at about 20,900.
+	putFollowed("rising", "0", 20_400)
+	putFollowed("deep", "0", 20_400)
+	putFollowed("outside", "0", 3000)
+	f.excludeBest(plan, 5000)
+	f.searchUntilLiveHeadAnswers(plan, f.newScope(10))
+	plan.ExcludedIDs = nil
+
+	f.addToCounters("rising", Delta{f.findField("views"), headEntityCount})
+	checkFollowedIsFirst("rising", 0.02, true)
+	f.removeEntity("rising")
+	putFollowed("moved", "1", 2*headEntityCount)
+	f.checkSearch(plan, f.newScope(10))
+	putFollowed("moved", "0", 2*headEntityCount)
+	checkFollowedIsFirst("moved", 0.02, true)
+	f.removeEntity("moved")
+	checkFollowedIsFirst("deep", 0.25, true)
+	checkFollowedIsFirst("outside", 4, false)
+}
+
 func TestLiveHeadsStayWithinTheirBudget(t *testing.T) {
 	const budgetBytes = 3 << 20
 	f, budget := newLiveHeadFixture(t, budgetBytes)
