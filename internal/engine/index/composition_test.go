@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/feeddb/feeddb/api"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -145,6 +146,16 @@ func (f *fixture) checkComposedSearch(plan *query.Plan, scope *query.Scope) []qu
 	return candidates
 }
 
+func newLoadedGenerator(t *testing.T, definition api.Schema, random *rand.Rand, seed uint64) generator {
+	g := generator{newFixture(t, definition, Options{ShardCount: 16, MaxSegmentEntities: pick(random, 0, 700)}), random, []int{2000, 6000, 150}[seed%3], 1_800_000_000}
+	g.index.BeginLoad()
+	for range g.idCount {
+		g.putEntity(g.drawID(), g.drawValues())
+	}
+	g.index.FinishLoad()
+	return g
+}
+
 func TestComposedSearchEqualsBruteForce(t *testing.T) {
 	for seed := range uint64(*seedCount) / 2 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -152,13 +163,7 @@ func TestComposedSearchEqualsBruteForce(t *testing.T) {
 			if seed%4 == 3 {
 				definition.RankProfiles = nil
 			}
-			g := generator{newFixture(t, definition, Options{ShardCount: 16, MaxSegmentEntities: pick(random, 0, 700)}), random, []int{2000, 6000, 150}[seed%3], 1_800_000_000}
-			g.index.BeginLoad()
-			for range g.idCount {
-				g.putEntity(g.drawID(), g.drawValues())
-			}
-			g.index.FinishLoad()
-			hitCount := 0
+			g, hitCount := newLoadedGenerator(t, definition, random, seed), 0
 			for round := range 80 {
 				if round == 40 {
 					g.changeSchema()

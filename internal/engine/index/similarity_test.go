@@ -68,13 +68,7 @@ func TestExactSimilarityEqualsBruteForce(t *testing.T) {
 			if seed%5 == 4 {
 				definition.RankProfiles = nil
 			}
-			g := generator{newFixture(t, definition, Options{ShardCount: 16, MaxSegmentEntities: pick(random, 0, 700)}), random, []int{2000, 6000, 150}[seed%3], 1_800_000_000}
-			g.index.BeginLoad()
-			for range g.idCount {
-				g.putEntity(g.drawID(), g.drawValues())
-			}
-			g.index.FinishLoad()
-			hitCount := 0
+			g, hitCount := newLoadedGenerator(t, definition, random, seed), 0
 			for range 30 {
 				drawn, scope := pick(random, g.drawQuery, g.drawComposedQuery)()
 				drawn.Similarity = g.drawSimilarity(scope)
