@@ -36,3 +36,17 @@ The top tier applies the same estimate to the entities that it lacks, whose numb
 | Lists of 256 | Lists of 384 had a recall of 0.958 instead of 0.967 |
 | End by the hits of the later lists, not at a fixed number | One setting gives 0.96 to 0.99 on clustered, unclustered and real vectors |
 | Judge that trend by the hits that the lists gave, not by `limit` | After a traversal in rank order had found most hits, searches ended at their minimum, with a recall of 0.945 |
+
+## Against faiss
+
+A million synthetic vectors of 128 dimensions, a filter that passes a third, the top 50, one core of a shared machine, three alternating runs. faiss is commit `c3b73aa` with its AVX-512 kernels and a bitmap selector.
+Its best of six indexes at a recall of 0.95 was `IVF2048,PQ64x4fsr,Refine(SQ8)`; the others took 1.3 to 2.7 times as long. It returns ids and takes no writes. feeddb's time is that of `BenchmarkSimilarity`, which renders the hits, without HTTP or calls.
+
+| | µs a query | faiss beside it | Recall; worst twentieth | Bytes a vector |
+|---|---|---|---|---|
+| faiss | | | 0.953; 0.76 | 170 |
+| feeddb | 285, 198, 199 | 282, 328, 295 | 0.961; 0.81 | 134 in the record and 42 in the file, beside the entity's row |
+| feeddb, replacing one vector for each query on the same core | 338, 373, 352 | 287, 391, 315 | 0.959; 0.80 | |
+
+The target, twice faiss's rate under writes, is not met: the medians give 1.5 times without writes and 0.9 with them. Under writes, a seventh of a query reads the memtable's rows, and small segments add their centroids and lists.
+The kernel of the lists takes a quarter, and waits for memory.
