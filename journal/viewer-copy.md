@@ -79,13 +79,17 @@ With near regions another region already saved most feeds, so the gain is that l
 | 5% of the nodes paused | 1,451 -> 215 | 78 -> 9 |
 | 5% packet loss | 751 -> 8 | 183 -> 60 |
 
-Real processes on five shared cores, with 4 nodes a region at 2,000 queries/s, were too noisy to show more. Good answers in three runs:
+Real processes show no gain in good answers with near regions. One build with the copy on and off, 32 nodes a region, 400,000 items and 12,000 queries/s,
+in three alternating runs of 6 s a phase on 32 cores. Median, and the worst:
 
-| | Without the copy | With it |
+| Good answers, % | Off | On |
 |---|---|---|
-| `kill-node`; its return | 89.6, 99.99, 100; 100 each | 99.94, 100, 100; 100, 100, 99.74 |
-| `pause-node`; its return | 88.4, 100, 100; 100 each | 99.99, 99.90, 99.99; 100 each |
-| `slow-machines` | 99.96, 99.82, 100 | 100, 100, 99.98 |
+| `slow-machines` | 99.57 (99.28) | 99.25 (99.08) |
+| `kill-node`; its return | 99.99 (99.53); 100 | 99.98 (99.98); 100 |
+| `pause-node`; its return | 100 (99.94); 100 | 99.99 (99.85); 100 |
+
+So `slow-machines` misses 99.9% either way, and was worse with the copy in two pairs of three. In those two, about half of its bad answers were failed requests, probably refusals, which a second copy cannot prevent
+and its CPU may add to. That was not traced. `own_writes` had no miss in 45,000 hides at 40,000 queries/s, with or without the copy, so the miss at the peak was not reproduced.
 
 ## Cost
 
@@ -102,8 +106,12 @@ The first version, with 32 nodes a region, 1 million items, 20,000 viewers and 4
 A profile at the peak's load for each node put the copy at 9% of a storage node: applying 2%, the copy's side of the pulls 1.5%, the source's 1.3%, the outbox 1%, and the rest in sockets and the scheduler.
 Each `immediate` write costs a reply and a new pull, and so one wakeup of each of two nodes. That stands in the way of less.
 Since then buffers are reused, stacks grow once, proofs ride on the replies for such writes, and a source searches only its recent batches. These were not timed one by one.
+In the runs at 12,000 queries/s above, which have them all, the storage nodes took 4.83 cores (worst 5.28) against 4.87 (4.99) with no fault, and 6.40 (6.70) against 5.79 (6.02) on slow machines.
+The copy added 1.1 to 1.9 GiB to 96 nodes. `immediate` writes had a p50 of 16.4 ms and a p99 of 21 ms with it, and 16.5 and 22 ms without.
 
 ## Left open
 
 Over 18 seeds, the routing model's fault cases break a bound in 6 of 234 runs, against 8 without copies. In the four that were traced, a random burst of searches gave the nodes a queue of 15 to 44 ms,
 which admission then rightly refused or was a tick late to bound: it allows a burst of 16 reads whatever they cost, and a call costs 2.2 ms in the model.
+
+With 3 nodes at 60,000 queries/s, the p99 of `immediate` writes rose from 38 to 48 ms to 45 to 59 ms over a range of changes that includes the copy. The wait for it is the first suspect, and was not tested alone.
