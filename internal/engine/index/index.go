@@ -43,6 +43,8 @@ type Options struct {
 	MaxSegmentEntities int
 	// HasFewWriters saves about 3 MiB in a small index. More than a few concurrent writers then wait for each other.
 	HasFewWriters bool
+	// IsLookupOnly omits the rankings, for an index whose entities are only read by id. A search then scans all entities.
+	IsLookupOnly bool
 	// LiveHeads, if not nil, lets frequent searches have live heads within it. Those suit an index with few writers.
 	LiveHeads *livehead.Budget
 }
@@ -58,6 +60,7 @@ type Index struct {
 	isClosed  atomic.Bool
 	isRetired atomic.Bool
 
+	isLookupOnly      bool
 	shardRemovalCount atomic.Uint64
 	longScanCount     atomic.Int32
 
@@ -102,7 +105,7 @@ func newUnranked(collection *schema.Collection, options Options, fieldCounts []i
 	}
 	index := &Index{store: entity.NewStore(collection.Fields, shard.Hasher{Secret: options.Secret, ShardCount: options.ShardCount}, options.ScratchDirectory, fieldCounts...), collection: collection}
 	index.rankings = ranking.NewGroup(cmp.Or(options.MaxSegmentEntities, segment.MaxLength))
-	index.liveHeads = options.LiveHeads
+	index.liveHeads, index.isLookupOnly = options.LiveHeads, options.IsLookupOnly
 	index.rankings.SetFuzzyFields(collection.FuzzyFields)
 	index.profiles.Store(new([]*indexedProfile))
 	index.mutex.Lock()

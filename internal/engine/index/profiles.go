@@ -203,8 +203,16 @@ func findDefinition(collection *schema.Collection, name string) *schema.RankProf
 	return (&schema.Collection{Profiles: listDefinitions(collection)}).FindProfile(name)
 }
 
+// listRankedDefinitions returns the profiles that need a ranking.
+func (x *Index) listRankedDefinitions() []schema.RankProfile {
+	if x.isLookupOnly {
+		return nil
+	}
+	return listDefinitions(x.collection)
+}
+
 func (x *Index) addProfiles(inBackground bool) {
-	for _, definition := range listDefinitions(x.collection) {
+	for _, definition := range x.listRankedDefinitions() {
 		if x.findProfile(&definition) != nil {
 			continue
 		}

@@ -132,7 +132,7 @@ func (x *Index) loadContent(reader *blockfile.Reader, saved *Saved) error {
 		}
 	}
 	emptySlot, err := x.store.Load(reader, &saved.Entities)
-	for _, definition := range listDefinitions(x.collection) {
+	for _, definition := range x.listRankedDefinitions() {
 		if err == nil {
 			err = x.addProfile(definition).Load(reader, saved.findSegments(definition), emptySlot)
 		}

@@ -154,7 +154,7 @@ func (s *Store) publishCatalog(current *collections, catalog *schema.Catalog) er
 func (s *Store) buildIndexOptions(catalog *schema.Catalog) index.Options {
 	return index.Options{
 		ShardCount: s.options.ShardCount, Secret: catalog.Secret, ScratchDirectory: s.selectScratchDirectory(),
-		MaxSegmentEntities: index.ComputeMaxSegmentEntities(s.options.MemoryLimitBytes),
+		MaxSegmentEntities: index.ComputeMaxSegmentEntities(s.options.MemoryLimitBytes), IsLookupOnly: s.options.IsPartial,
 	}
 }
 

@@ -63,7 +63,7 @@ type Options struct {
 	BeforeApply func([]stream.Entry)
 	// BeforeApplyPack is the same for each pack of ApplyPacks.
 	BeforeApplyPack func(pack.Pack)
-	// IsPartial marks a second copy of some collections. Apply then accepts gaps in a stream, and only reads fill the list cache.
+	// IsPartial marks a second copy of some collections. Apply then accepts gaps in a stream, only reads fill the list cache, and nothing is indexed for searches.
 	IsPartial bool
 
 	// MemoryLimitBytes, if not 0, lowers the defaults of the sizes below to a quarter of it together, and the size of index merges.
