@@ -103,7 +103,7 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 	}
 	tiers := readservice.NewTierService(n.storageLoop, len(cache.Current().Map.Shards), processStart)
 	outbox := follower.NewSource(self.ID, cache, tiers.NewReaderLease, storeOptions.MemoryLimitBytes)
-	n.startViewerCopy()
+	n.createViewerCopy()
 	storeOptions.BeforeApply, storeOptions.BeforeApplyPack = outbox.Append, outbox.AppendPack
 	holdReply := func(collections schema.CollectionSet, appliedAt time.Time, send func()) {
 		outbox.HastenDelivery(collections)
@@ -117,6 +117,7 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 	})
 	if err == nil {
 		outbox.Serve(n.transport, storage)
+		n.viewerCopy.Start(storage.HasRoomForViewerCopy)
 		tiers.Serve(n.transport, storage)
 		n.addCloser(tiers.Close)
 		n.httpServer.AddRoutes(backup.NewService(ctx, storage, n.meta).ListRoutes()...)
@@ -124,17 +125,13 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 	return storage, err
 }
 
-// startViewerCopy precedes the loading of the node's own shards, during which it catches up and answers fences.
-func (n *node) startViewerCopy() {
+// createViewerCopy precedes the loading of the node's own shards, during which the copy answers fences.
+func (n *node) createViewerCopy() {
 	options := follower.Options{
 		Self: n.config.Self.ID, Transport: n.transport, Meta: n.meta.Cache(), Logger: n.logger,
 		StoreOptions: store.Options{Directory: filepath.Join(n.config.DataDirectory, viewerCopyDirectoryName), MemoryLimitBytes: n.readMemory().Limit},
 	}
-	hasRoom := func(diskBytes int64) bool {
-		storage := n.replica.Load()
-		return storage == nil || (*storage).(*storagenode.Node).HasRoomForViewerCopy(diskBytes)
-	}
-	n.viewerCopy = follower.StartViewerCopy(options, hasRoom, n.registry)
+	n.viewerCopy = follower.NewViewerCopy(options, n.registry)
 	n.addCloser(n.viewerCopy.Close)
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/feeddb/feeddb/internal/lab/localcluster"
 	"github.com/feeddb/feeddb/internal/lab/localcluster/clustertest"
 	"github.com/feeddb/feeddb/internal/model/shard"
+	"github.com/feeddb/feeddb/internal/rpc/fault"
 )
 
 // The first of a region's three nodes has shard 0, and the second its viewer copy.
@@ -164,4 +165,35 @@ func TestViewerCopyGivesWayBeforeTheDiskIsFull(t *testing.T) {
 	}
 	assertion.WaitUntil(t, time.Minute, "the copy is deleted", func() bool { return !hasCopy() })
 	v.stopViewerNode()
+}
+
+// A copy that grew during the load could take the memory that the node's own shards need.
+func TestViewerCopyOpensAfterItsNodeHasLoaded(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{NodesPerRegion: 3, RoutersPerRegion: 1, ShardCount: copyShardCount, Network: "none"})
+	v := &viewerCopyTest{T: t, cluster: cluster, router: clustertest.NewClient(t, cluster, "a")}
+	_, err := v.router.PutSchema(t.Context(), "users", api.Schema{Fields: map[string]api.Field{"hidden": {Type: "set"}}})
+	assertion.RequireNoError(t, err)
+	holder, _ := cluster.FindNode(copyNode)
+	copyDirectory := filepath.Join(holder.DataDirectory, "viewers")
+	hasCopy := func() bool {
+		entries, _ := os.ReadDir(copyDirectory)
+		return len(entries) > 0
+	}
+	assertion.WaitUntil(t, time.Minute, "the node has a copy", hasCopy)
+	assertion.RequireNoError(t, errors.Join(cluster.Kill(copyNode), os.RemoveAll(copyDirectory)))
+	assertion.RequireNoError(t, errors.Join(cluster.SetDisk(copyNode, fault.Disk{SyncDelay: 3 * time.Second}), cluster.Restart(copyNode)))
+	clustertest.WaitUntilNoError(t, func() error {
+		response, err := http.Get(holder.URL + "/healthz")
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	})
+	time.Sleep(time.Second) // The load needs several fsyncs.
+	if hasCopy() {
+		t.Error("the node has opened its viewer copy while it is loading its own store")
+	}
+	assertion.RequireNoError(t, cluster.Heal())
+	assertion.WaitUntil(t, time.Minute, "the node has a copy again", hasCopy)
 }

@@ -50,9 +50,8 @@ type ViewerCopy struct {
 	running sync.WaitGroup
 }
 
-// StartViewerCopy answers fences at once, and opens the copy in the background. It uses only the Directory and the MemoryLimitBytes of options.StoreOptions.
-// hasRoom reports whether the node can keep a copy that has diskBytes.
-func StartViewerCopy(options Options, hasRoom func(diskBytes int64) bool, registry prometheus.Registerer) *ViewerCopy {
+// NewViewerCopy answers fences at once, and serves nothing before Start. It uses only the Directory and the MemoryLimitBytes of options.StoreOptions.
+func NewViewerCopy(options Options, registry prometheus.Registerer) *ViewerCopy {
 	memoryBytes := options.StoreOptions.MemoryLimitBytes
 	options.StoreOptions = store.Options{ // The copy answers few lookups while its source is well, so its sets stay on disk.
 		Directory: options.StoreOptions.Directory, MemoryLimitBytes: memoryBytes / 8,
@@ -60,17 +59,22 @@ func StartViewerCopy(options Options, hasRoom func(diskBytes int64) bool, regist
 		IdentityCacheBytes: limitToShare(8<<20, memoryBytes, 256), BlockCacheBytes: limitToShare(8<<20, memoryBytes, 256),
 	}
 	options.Logger = options.Logger.With("store", "viewer copy")
-	c := &ViewerCopy{options: options, hasRoom: hasRoom, stateSignal: make(chan struct{}, 1)}
+	c := &ViewerCopy{options: options, stateSignal: make(chan struct{}, 1), cancel: func() {}}
 	c.registerMetrics(promauto.With(registry))
 	options.Meta.Subscribe(func(state *meta.State) {
 		c.latestState.Store(state)
 		concurrency.TrySend(c.stateSignal)
 	})
 	options.Transport.Handle(storageapi.MethodCopyFence, c.handleFence)
-	ctx, cancel := context.WithCancel(context.Background())
-	c.cancel = cancel
-	c.running.Go(func() { c.run(ctx) })
 	return c
+}
+
+// Start opens the copy in the background. hasRoom reports whether the node can keep a copy that has diskBytes.
+// Only a node that has loaded its own shards knows that, and an earlier copy could take the memory that those need.
+func (c *ViewerCopy) Start(hasRoom func(diskBytes int64) bool) {
+	ctx, cancel := context.WithCancel(context.Background())
+	c.hasRoom, c.cancel = hasRoom, cancel
+	c.running.Go(func() { c.run(ctx) })
 }
 
 // UseIdleTime is that of the copy's store, if it has one.
