@@ -38,3 +38,7 @@ The benchmark does not combine the increments of one item as the nodes' updates 
 A router takes **0.92 of its CPU** with live heads, in [paired runs](router-cost.md#method). In its profile a feed's search and the builds fell from about 22% to 13%, of which 2 to 3 are upkeep.
 Opening the lists is the largest part that remains, 5% of a router at the peak, and nearly all of that is cache misses.
 The heads of the standard workload take 31 MiB.
+
+Other queries were compared in one paired sweep with 3 nodes. `time-window`, `following`, `rare-topics`, `page-after` and `limit-500` were within 12% either way, but `heavy-viewer` cost more:
+its merges gave up after 16,000 postings, and the general search then started again. A plan that excludes more ids than that now skips the head.
+In one paired run in each order it took 1.06 and 1.07 of the CPU without live heads before that, and 0.91 and 0.97 after.

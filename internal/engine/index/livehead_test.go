@@ -212,7 +212,7 @@ func TestLiveHeadsStayWithinTheirBudget(t *testing.T) {
 	f, budget := newLiveHeadFixture(t, budgetBytes)
 	plan := f.drawFeed()
 	f.searchUntilLiveHeadAnswers(plan, f.newScope(100))
-	f.excludeBest(plan, 20_000)
+	f.excludeBest(plan, 16_000)
 	for creator := range 100 {
 		other := *plan
 		other.Filters = []query.Condition{f.newInCondition("creator", fmt.Sprint(creator%10))}

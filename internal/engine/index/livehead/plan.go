@@ -10,8 +10,8 @@ import (
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
-// maxExcludedKeys bounds the time for which a search holds the read lock, as maxListCount does.
-const maxExcludedKeys = 1 << 16
+// maxExcludedKeys leaves to the general search the viewers for whom a merge would probably give up.
+const maxExcludedKeys = maxPostingCount
 
 // shape is a plan in the terms of a head. It reuses its memory.
 type shape struct {
