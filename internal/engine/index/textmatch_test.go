@@ -190,3 +190,29 @@ func TestSavedIndexHasNoWordOfARemovedEntity(t *testing.T) {
 		t.Errorf("the file has the removed word %d times and another %d times, expected 0 and 2", removedCount, keptCount)
 	}
 }
+
+// A search skips the descriptions that cannot change a match. Some here are long but have few letters, and so are closer than any caption.
+func TestFuzzyCaptionsBesideLongDescriptionsEqualBruteForce(t *testing.T) {
+	t.Parallel()
+	definition := newCaptionSchema(true)
+	definition.Fields["description"] = api.Field{Type: "text"}
+	f, random := newFixture(t, definition, Options{ShardCount: 4}), rand.New(rand.NewPCG(1, 2))
+	drawText := func(filler string) schema.Value {
+		words := []string{filler}
+		for range random.IntN(3) {
+			words = append(words, pick(random, "star", "stars", "tsar", "war", "wars", "黒猫が", "猫が 黒猫"))
+		}
+		return schema.StringValue(schema.TypeText, strings.Join(words, " "))
+	}
+	f.index.BeginLoad()
+	for number := range 600 {
+		description := drawText(strings.Repeat(pick(random, "  ", "and more "), 70))
+		f.putEntity(fmt.Sprint("v", number), f.newValues(map[string]schema.Value{"caption": drawText("the"), "description": description, "views": schema.CounterValue(int64(number))}))
+	}
+	f.index.FinishLoad()
+	for _, text := range []string{"star", "sta", "star wa", "war stras", "黒猫が star"} {
+		for _, match := range []query.TextMatch{{Prefix: true}, {Typos: true, MinWords: 1}, {Prefix: true, Typos: true, Weight: 100}, {Prefix: true, MinWords: 1, Weight: 2}} {
+			f.checkSearch(f.newFuzzyPlan(text, match), f.newScope(600))
+		}
+	}
+}

@@ -65,6 +65,24 @@ func (a *Analyzer) MatchField(query *WordQuery, match *Match, text []byte, isFuz
 	}
 }
 
+// CountExactWords returns the number of words that the fields so far have as whole words.
+func (m *Match) CountExactWords() (count int) {
+	for _, penalty := range m.penalties {
+		if penalty == PenaltyExact {
+			count++
+		}
+	}
+	return count
+}
+
+// MayRaiseCloseness reports false only if text has too many letters to be closer to query than the fields of match.
+// It reads only the first words of a long text.
+func (a *Analyzer) MayRaiseCloseness(query *WordQuery, match *Match, text []byte) bool {
+	const sampledBytes = 128
+	end := bytes.LastIndexByte(text[:min(len(text), sampledBytes)], ' ') // No normalization reaches across a space.
+	return len(text) <= sampledBytes || end < 0 || query.BoundCloseness(a.CountLetters(text[:end])) > match.closeness
+}
+
 func (w *Word) findLowestPenalty(forms *Forms) Penalty {
 	lowest := Unmatched
 	for index, sketch := range forms.ListSketches() {

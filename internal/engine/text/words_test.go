@@ -115,3 +115,20 @@ func FuzzWordQuery(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyAFieldWithFewLettersMayRaiseCloseness(t *testing.T) {
+	var analyzer Analyzer
+	var query WordQuery
+	var match Match
+	analyzer.ParseWords(shard.Secret{1, 2}, &query, []byte("star"), Tolerance{})
+	match.Reset(&query)
+	analyzer.MatchField(&query, &match, []byte("Star Wars"), true)
+	for text, expected := range map[string]bool{
+		"star": true, strings.Repeat("- ", 200) + "star": true, "star" + strings.Repeat(" \u200b", 200): true,
+		strings.Repeat("star ", 200): false, strings.Repeat("звезда ", 200): false,
+	} {
+		if actual := analyzer.MayRaiseCloseness(&query, &match, []byte(text)); actual != expected {
+			t.Errorf("MayRaiseCloseness(%.20q) = %t, expected %t", text, actual, expected)
+		}
+	}
+}

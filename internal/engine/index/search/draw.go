@@ -145,7 +145,7 @@ func (d *drawer) testBatch() {
 		if row == nil || d.isOutdated(entry) {
 			continue
 		}
-		if row.pending = allChecks; d.passesChecks(row) {
+		if row.pending, row.inexactWordCount = allChecks, 0; d.passesChecks(row) {
 			d.addPick(Pick{d.store.Record(row.Record).ID(), entry.priority})
 		}
 	}

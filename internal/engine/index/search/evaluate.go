@@ -39,6 +39,8 @@ type scoredRow struct {
 	// For a composed plan. valueRank is 1 for the first hit of a group with its value, and 0 if that has no cap.
 	tag                       query.HitTag
 	sourcePosition, valueRank uint16
+	// inexactWordCount is the number of words of a TextMatch that the index has shown to be whole words of no field.
+	inexactWordCount uint16
 }
 
 // readMatchingRow is readRow, but also returns nil for a row that fails a filter on a fixed-width field.
@@ -115,7 +117,7 @@ func (s *searcher) passesChecks(row *scoredRow) bool {
 		return true
 	}
 	if s.words.isActive() {
-		return s.matchesWords(record)
+		return s.matchesWords(record, int(row.inexactWordCount))
 	}
 	if row.Record.HasBlobs() {
 		return s.matchesLargeRecord(record, row.pending == allChecks)

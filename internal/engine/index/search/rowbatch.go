@@ -57,6 +57,7 @@ func (b *rowBatch) allocateRow() *scoredRow {
 // keepRow adds the last result of readRow to the batch. Its boost is at most maxBoost.
 func (b *rowBatch) keepRow(row *scoredRow, maxBoost float64, pending checks) {
 	row.boost, row.pending, b.sums[b.rowCount] = maxBoost, pending, b.rowScorer.Sum(row.Words)
+	row.inexactWordCount = 0
 	b.rowCount++
 }
 

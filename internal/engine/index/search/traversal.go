@@ -357,7 +357,7 @@ func (s *searcher) evaluateCandidates(batch []candidate) {
 		if cursor := s.getCursor(candidate); cursor.run != nil {
 			row = s.readHeadCandidate(cursor.run, headMatch(candidate.rank))
 		} else {
-			row = s.readSegmentCandidate(cursor, s.slots[index])
+			row = s.readSegmentCandidate(cursor, candidate.rank, s.slots[index])
 		}
 		if s.reportsCosts && s.rejectedCount == rejectedCount {
 			s.reportCandidate(candidate, row)
@@ -368,7 +368,7 @@ func (s *searcher) evaluateCandidates(batch []candidate) {
 }
 
 // readSegmentCandidate is readHeadCandidate for a candidate from a segment.
-func (s *searcher) readSegmentCandidate(cursor *cursor, slot entity.Slot) *scoredRow {
+func (s *searcher) readSegmentCandidate(cursor *cursor, rank uint32, slot entity.Slot) *scoredRow {
 	row := s.readMatchingRow(slot)
 	switch sequence := s.ranking.LoadSequence(slot); {
 	case row == nil:
@@ -379,6 +379,7 @@ func (s *searcher) readSegmentCandidate(cursor *cursor, slot entity.Slot) *score
 		s.exclusions.hasMetOtherShard = true
 	default:
 		s.keepRow(row, cursor.boost, cursor.plan.pending)
+		s.applyExactLists(cursor.plan, rank, row)
 	}
 	return row
 }

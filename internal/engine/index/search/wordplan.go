@@ -13,7 +13,9 @@ type wordPlan struct {
 	limits     qualityLimits // For which the plan was made.
 	isIndexed  bool          // The segment has the terms and the vocabulary of the query's fuzzy fields.
 	hasLengths bool          // It has the terms of entity.LengthKey.
-	words      []wordLists   // Of the words that any rank matches, except those that searcher.text requires.
+	// listsProveWords is set if every rank has the sure words exactly, and each of words whose exact list it is in.
+	listsProveWords bool
+	words           []wordLists // Of the words that any rank matches, except those that searcher.text requires.
 	// sureCount is the number of the other words that every rank of the plan may match.
 	sureCount int
 	// minPenalty is the lowest sum of penalties of a rank that matches all words.
@@ -43,6 +45,7 @@ func (s *searcher) planWords(plan *segmentPlan) bool {
 		limits: m.findLimits(minQuality, 0), words: words.words[:0],
 		isIndexed: plan.segment.FuzzyFields.ContainsAll(m.FuzzyFields), hasLengths: len(plan.segment.FuzzyFields) > 0,
 	}
+	words.listsProveWords = words.isIndexed && !slices.ContainsFunc(m.Words, needsText)
 	plan.words = words
 	spareCount := len(m.Words) - words.limits.minMatches
 	for index := 0; index < len(m.Words) && spareCount >= 0; index++ {
@@ -66,7 +69,7 @@ func (s *searcher) areListsExact(plan *wordPlan) bool {
 	m := &s.words
 	for index := range m.Words {
 		word := &m.Words[index]
-		if len(word.Terms) > 1 || word.NeedsVerification() || m.expansions[index].prefixKind == prefixCut {
+		if needsText(*word) || m.expansions[index].prefixKind == prefixCut {
 			return false
 		}
 		if word.IsFuzzy() && !(plan.isIndexed && m.hasOnlyFuzzyFields) {
@@ -74,6 +77,26 @@ func (s *searcher) areListsExact(plan *wordPlan) bool {
 		}
 	}
 	return m.Weight == 0
+}
+
+// needsText reports whether the list of word has entities that lack it.
+func needsText(word text.Word) bool { return len(word.Terms) > 1 || word.NeedsVerification() }
+
+// applyExactLists tells the kept row of a current entry at rank what the lists of whole words know of it.
+func (s *searcher) applyExactLists(plan *segmentPlan, rank uint32, row *scoredRow) {
+	m, words := &s.words, plan.words
+	if words == nil || row.pending&checkText == 0 || m.hasOnlyFuzzyFields {
+		return
+	}
+	exactCount := words.sureCount
+	for index := range words.words {
+		exactCount += toInt(words.words[index].exact.containsRank(plan, rank))
+	}
+	s.timer.chargeTime(len(words.words) * probeNanoseconds)
+	row.inexactWordCount = uint16(len(m.Words) - exactCount)
+	if m.Weight == 0 && words.listsProveWords && exactCount >= m.WordQuery.MinWords {
+		row.pending &^= checkText
+	}
 }
 
 // findWordLists leaves out the ways of matching whose penalties exceed the plan's limits.

@@ -86,20 +86,49 @@ func (s *searcher) prepareText() {
 }
 
 // matchesWords reports whether record matches, and sets quality if so. It is false once the search has expired.
-func (s *searcher) matchesWords(record entity.Record) bool {
+// At least inexactWordCount words of the query are whole words of none of its fields.
+//
+// The fuzzy fields come first. They are usually short titles, and decide most matches without the long descriptions beside them.
+func (s *searcher) matchesWords(record entity.Record, inexactWordCount int) bool {
 	m := &s.words
 	m.match.Reset(&m.WordQuery)
 	for field, body := range s.layout.ListTextFields(record) {
-		s.timer.chargeTime(len(m.Words)*lookupNanoseconds + len(body)*matchByteNanoseconds)
-		analyzer := s.acquireAnalyzer(len(body))
-		if !s.timer.hasExpired {
-			analyzer.MatchField(&m.WordQuery, &m.match, body, m.FuzzyFields.Contains(field))
+		if m.FuzzyFields.Contains(field) {
+			s.matchField(body, true)
 		}
-		s.releaseAnalyzer(analyzer)
+	}
+	for field, body := range s.layout.ListTextFields(record) {
+		if !m.FuzzyFields.Contains(field) && s.needsWholeWords(body, len(m.Words)-inexactWordCount) {
+			s.matchField(body, false)
+		}
 	}
 	quality, isMatch := m.match.Evaluate(&m.WordQuery)
 	m.quality = quality
 	return isMatch && !s.timer.hasExpired
+}
+
+func (s *searcher) matchField(body []byte, isFuzzy bool) {
+	m := &s.words
+	s.timer.chargeTime(len(m.Words)*lookupNanoseconds + len(body)*matchByteNanoseconds)
+	analyzer := s.acquireAnalyzer(len(body))
+	if !s.timer.hasExpired {
+		analyzer.MatchField(&m.WordQuery, &m.match, body, isFuzzy)
+	}
+	s.releaseAnalyzer(analyzer)
+}
+
+// needsWholeWords reports whether a field that is not fuzzy can change the match or its bonus. The entity has at most maxExactCount of the words exactly.
+func (s *searcher) needsWholeWords(body []byte, maxExactCount int) bool {
+	m := &s.words
+	_, isMatch := m.match.Evaluate(&m.WordQuery)
+	switch {
+	case maxExactCount == 0, isMatch && m.Weight == 0:
+		return false
+	case m.match.CountExactWords() < maxExactCount:
+		return true
+	default:
+		return m.Weight > 0 && s.analyzer.MayRaiseCloseness(&m.WordQuery, &m.match, body)
+	}
 }
 
 // computeBonus returns the part of the bonus for the last record that matchesWords has accepted.
