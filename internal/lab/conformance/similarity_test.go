@@ -103,12 +103,12 @@ func checkInvalidVectors(t tester) {
 
 func checkSimilarity(t tester) {
 	t = t.createCollection("similar", vectorSchema)
-	// The digit of an id is its base score.
-	t.applyOps(`"id": "west7", "set": {"votes": 127, "embedding": [-1, 0], "creator": "ada"}`, `"id": "none6", "set": {"votes": 63, "creator": "new"}`,
+	// The digit of an id is its base score. The notes of those without an embedding have the size of one, and follow it in their records.
+	t.applyOps(`"id": "west7", "set": {"votes": 127, "embedding": [-1, 0], "creator": "ada"}`, `"id": "none6", "set": {"votes": 63, "creator": "new", "note": "AAAAAA"}`,
 		`"id": "north5", "set": {"votes": 31, "embedding": [0, 1], "creator": "bob"}`, `"id": "east4", "set": {"votes": 15, "embedding": [1, 0], "creator": "bob"}`,
 		`"id": "east1", "set": {"votes": 1, "embedding": [9, 0], "creator": "ada"}`)
 	viewers := t.createCollection("similar_viewers", vectorSchema)
-	viewers.applyOps(`"id": "east", "set": {"embedding": [1, 0]}, "add": {"seen": ["east4"]}`, `"id": "plain", "add": {"seen": ["east4"]}`)
+	viewers.applyOps(`"id": "east", "set": {"embedding": [1, 0]}, "add": {"seen": ["east4"]}`, `"id": "plain", "set": {"note": "AAAAAA"}, "add": {"seen": ["east4"]}`)
 	expectScores := func(members, expected string, isUsed bool) (cursor string) {
 		t.Helper()
 		reply := t.sendQuery(members).expectJSON(200, fmt.Sprintf(`{"degraded": false, "approximate": false, "similarity_used": %t}`, isUsed))

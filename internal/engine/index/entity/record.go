@@ -64,11 +64,14 @@ func (r Record) MeasureValues() int {
 	return sizeBytes
 }
 
-// Body returns the body of the value of a keyword, keywords, vector, text or json field.
+// Body returns the body of the value of a keyword, keywords, vector, text or json field, or nil if that is absent.
 func (r Record) Body(field *Field) (body []byte, present bool) {
 	for position, body := range r.values() {
-		if position >= field.Position {
-			return body, position == field.Position
+		if position == field.Position {
+			return body, true
+		}
+		if position > field.Position {
+			break
 		}
 	}
 	return nil, false
