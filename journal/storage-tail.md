@@ -34,6 +34,16 @@ So the question is what fills a core whose mean load is 75%:
 
 The shares in that table are from single profiles of the model, whose CPU time varied by a third with the machine's other users.
 
+The model then alternated a build without the idle checkpoint, the longer pause and the stack's growth with one that has all three: 600,000 items, 6,000 queries/s, 24 s.
+The three were not measured apart, and the changes to frames and to resent adds have no alternating runs.
+
+| Three runs each | Storage cores | Good | `immediate` p99 in region a, ms |
+|---|---|---|---|
+| Without | 1.11, 1.60, 1.88 | 100, 98.6, 67.3% | 29, 262, 1,634 |
+| With | 0.96, 1.14, 1.10 | 99.998, 99.8, 98.2% | 31, 86, 127 |
+
+Only the idle checkpoint and the longer pause have run with 10 million items on 32 cores, once. That run had 68.5% good answers, 11.4 storage cores and a write p99 of 0.9 s, so they do not suffice.
+
 The first version of the rule for resent adds was wrong, and its randomized test found that at seed 69: the cache forgot a remove that had lost to a later add,
 and the resent copy then lowered that add below it. Such removes now raise the list's bound.
 
@@ -87,3 +97,29 @@ the viewer copy 7%, commits with the kernel's workers 7%, the Go scheduler and t
 No function has over 1.6%. Allocation is 3% in over 30 places, prefetching 7% in as many, and a node sends 100 replication messages a second where its rounds and single writes need about 90.
 The counts are thus near those of the design, and each step costs two to three times the [roofline](roofline.md)'s estimate, because six nodes share a core and its cache.
 A shorter encoding of a scatter's queries and empty replies could save at most the 1.5% that they take, so it was not built.
+
+## Growth
+
+One run each on 32 cores with no steal, starting with cold top tiers. In each the 15 storage cores were full.
+
+| Nodes a region; queries/s | Good | Router; storage cores | Sockets | Scheduler | Queries | Writes and commits | Other |
+|---|---|---|---|---|---|---|---|
+| 128; 3,000 | 83% | 4.7; 13.1 | 31% | 16% | 11% | 24% | Collections 5% |
+| 128; 12,000 | 7 to 28% | 8.5; 14.0 | 30% | 12% | 13% | 21% | Collections 8%, checkpoints 5% |
+| 256; 600 | 0% | 9.0; 14.5 | 35% | 10% | 4% | 10% | Top tiers, probably still loading, 12%; the runtime's monitor 6%; ticks 4% |
+
+With 256 nodes the cluster held 60 GiB and 105,000 descriptors, and a query made 65 to 80 calls.
+
+What grows is wakeups: one for each node and scatter or batch, and one with its commits for each node and `eventual` call or round. Almost no query was in a frame in any of these runs.
+By the counts of calls, refusals kept the rate of scatters at 128 nodes below the threshold of batching, so each of them woke every node. The first run was also too slow for rounds of `eventual` writes.
+Regions of 96 nodes or more now get long batches from 1.5 calls a node, **which has not been measured**. Rounds now start from 2 calls instead of 4, as they already did in the other two runs.
+Using long batches in any region that refuses reads failed the model's tests of packet loss.
+
+Even with both, I estimate 2.8% of a core for each of 384 nodes at 12,000 queries/s: 0.9 for 12.5 rounds a second, 0.75 for 62 batches, 0.55 for searches, and the rest for top tiers, heartbeats and the viewer copy.
+With the routers that is about twice the cost of 32 nodes. The target of 1.5 times needs searches that skip nodes, or longer rounds than the gate of `eventual` writes allows.
+
+## What stands in the way
+
+At 55,000 queries/s on a host with no steal, 87 to 98% of the answers were good, on 8.4 to 9.6 router cores, 10 to 11.9 storage cores and 4 to 4.6 for the generator.
+The model passed the gate of `immediate` writes only on cores that were about half idle. On 15 cores that means 7.5 for storage, a third less than it takes, and the profile has no part of that size.
+`query-overload` with 32 nodes ran once, while the host withheld 8 cores: 40% of the capacity, which decides nothing.
