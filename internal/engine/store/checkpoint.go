@@ -70,6 +70,7 @@ func (s *Store) limitBufferedBytes(stallFactor float64) error {
 	switch stallSize := int64(stallFactor * float64(s.options.WriteBufferBytes)); {
 	case size > stallSize:
 		s.metrics.stallCount.Add(1)
+		defer concurrency.LimitYields()()
 		return s.checkpointIfLarger(stallSize)
 	case size > fullSize:
 		concurrency.TrySend(s.checkpointSignal)
