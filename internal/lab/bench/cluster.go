@@ -157,15 +157,19 @@ func (c *Cluster) findNearestRoundTrip(ctx context.Context, router *api.NodeStat
 	if c.local != nil {
 		return c.findConfiguredRoundTrip(router.Region)
 	}
-	status, err := c.fetchStatus(ctx, router)
-	if err != nil {
-		return 0, err
-	}
-	for _, node := range status.Nodes {
-		roundTrip := time.Duration(node.RoundTripMS * float64(time.Millisecond))
-		isRemote := node.Reachable && node.Region != router.Region
-		if isRemote && (nearest == 0 || roundTrip < nearest) {
-			nearest = roundTrip
+	// A status probes all nodes at once, so the first one of a large cluster includes their handshakes.
+	const statusCount = 5
+	for range statusCount {
+		status, err := c.fetchStatus(ctx, router)
+		if err != nil {
+			return 0, err
+		}
+		for _, node := range status.Nodes {
+			roundTrip := time.Duration(node.RoundTripMS * float64(time.Millisecond))
+			isRemote := node.Reachable && node.Region != router.Region
+			if isRemote && (nearest == 0 || roundTrip < nearest) {
+				nearest = roundTrip
+			}
 		}
 	}
 	return nearest, nil

@@ -55,6 +55,9 @@ func (t *trial) addThreads(queries, writes traffic, phases []phase) {
 // cores. It adds half as many spare ones.
 func (t *trial) createThreads(coreCount float64) []*sendThread {
 	count := max(1, int(math.Ceil(coreCount/0.75)), min(int(math.Ceil(coreCount/0.4)), len(t.ReservedCores)))
+	if t.cluster != nil && t.cluster.local == nil { // The machine is the generator's own, and may be a shared one that is several times slower.
+		count = max(count, min(int(math.Ceil(coreCount/0.15)), runtime.GOMAXPROCS(0)/2))
+	}
 	first, totalCount := len(t.threads), min(count+count/2, runtime.GOMAXPROCS(0))
 	if freeCount := len(t.ReservedCores) - first; 3*freeCount > count { // The reserved cores are filled before the servers' are used.
 		count, totalCount = min(count, freeCount), min(totalCount, max(count, freeCount+freeCount/2))
