@@ -11,6 +11,12 @@ import (
 	"github.com/feeddb/feeddb/internal/model/hlc"
 )
 
+// An update sorts the votes of all machines, and each machine sends samples. Spacing the updates keeps their cost linear in the nodes.
+const (
+	updateSpacingPerNode = 500 * time.Microsecond
+	maxUnspacedNodeCount = 32
+)
+
 // clusterClock estimates the cluster's time from the replies to probes. It is safe for concurrent use.
 type clusterClock struct {
 	uptime   *uptime.Clock
@@ -19,9 +25,10 @@ type clusterClock struct {
 	// hasSample is set once start rests on more than the router's own clock.
 	hasSample atomic.Bool
 
-	mutex       sync.Mutex
-	estimator   hlc.Estimator
-	machineKeys map[shardmap.NodeID]string // Of the storage nodes that the router probes.
+	mutex        sync.Mutex
+	estimator    hlc.Estimator
+	machineKeys  map[shardmap.NodeID]string // Of the storage nodes that the router probes.
+	nextUpdateAt time.Duration
 }
 
 func newClusterClock(readWall func() time.Time) *clusterClock {
@@ -54,6 +61,10 @@ func (c *clusterClock) recordSample(from shardmap.NodeID, sample hlc.Sample, sen
 	now, wall := c.uptime.Elapsed(), c.readWall()
 	sample.MaxAge = time.Since(sentAt)
 	c.estimator.RecordSample(machine, now, wall, sample)
+	if len(c.machineKeys) > maxUnspacedNodeCount && now < c.nextUpdateAt && c.start.Load().Level == hlc.LevelConfirmed {
+		return
+	}
+	c.nextUpdateAt = now + time.Duration(len(c.machineKeys))*updateSpacingPerNode
 	c.estimator.Update(now, wall)
 	c.start.Store(new(c.estimator.Read(0)))
 	c.hasSample.Store(true)
