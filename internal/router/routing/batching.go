@@ -116,7 +116,7 @@ func (b *batcher) isWorthLongBatches(callSpacing time.Duration) bool {
 // needsSlack reports whether reads need their time for hedges more than the region needs its processors.
 // Clients leave a slow router, so only this router's own load counts here.
 func (b *batcher) needsSlack() bool {
-	return b.hasLongTailNode && !b.isShedding && minBusyRouterCalls*b.getScaledCallSpacing() > maxBatchInterval
+	return b.hasLongTailNode && !b.isShedding && minBusyRouterCalls*b.getScaledCallSpacing() > time.Duration(max(b.routerCount/2, 1))*maxBatchInterval
 }
 
 // getScaledCallSpacing returns the time between two calls to one node, if at most usualFanOut nodes got all calls.

@@ -16,7 +16,7 @@ import (
 //  2. At the time of the batch, PlanRoutes chooses the nodes once, and the driver sends each of them one frame with the queries of all reads.
 //  3. Once the replies are in, or one is unusual, or at Delegation.ResumeAt, the read adopts the calls that were made for it, and advances as usual.
 //
-// A route exists only where every read would have made the same call. The shards without one, and all hedges and failovers,
+// A route exists only where every read would have made the same call, given the batch's random draw. The shards without one, and all hedges and failovers,
 // are left to the read's own scheduler. A delegated call is an ordinary attempt from its adoption on, so it changes no rule of the merge.
 
 // maxDelegatedTimeout keeps a read with a long deadline from extending that of a whole frame.
@@ -42,7 +42,7 @@ type Delegation struct {
 	IsComplete bool
 }
 
-// Route is one frame of a batch: a home node, and the shards that each scatter asks of it. The routes of a batch have disjoint shards.
+// Route is one frame of a batch: a node, and the shards that each scatter asks of it. The routes of a batch have disjoint shards.
 type Route struct {
 	Call // Its Index, Limit and IsLookup are unset.
 	// Position is the index among the routes of the batch.
@@ -97,10 +97,14 @@ func (t *Tracker) PlanRoutes(delegations []*Delegation, now time.Time) []Route {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	routes, routed := t.chooseRoutes(now)
+	var routedAtHome shard.Set
 	var positionByShard [shard.MaxCount]uint16
 	for position := range routes {
 		for id := range routes[position].Shards.All() {
 			positionByShard[id] = uint16(position)
+		}
+		if routes[position].RoundTrip == 0 {
+			routedAtHome = routedAtHome.Union(routes[position].Shards)
 		}
 	}
 	scatterCount, hasAllShards := 0, routed.Len() == len(t.replicas)
@@ -111,7 +115,7 @@ func (t *Tracker) PlanRoutes(delegations []*Delegation, now time.Time) []Route {
 		case !delegation.IsLookup:
 			delegation.Routes, delegation.IsComplete = routes, hasAllShards
 			scatterCount++
-		case routed.Contains(delegation.ViewerShard):
+		case routedAtHome.Contains(delegation.ViewerShard):
 			delegation.Routes, delegation.IsComplete = routes[positionByShard[delegation.ViewerShard]:][:1], true
 			delegation.Routes[0].CallCount++
 		}
@@ -123,25 +127,34 @@ func (t *Tracker) PlanRoutes(delegations []*Delegation, now time.Time) []Route {
 	return routes
 }
 
-// chooseRoutes returns the home nodes that even the most demanding read would prefer, whatever its random draw.
+// chooseRoutes returns the nodes that even the most demanding read would prefer. Unless Tracker.hasRemoteRoutes is set,
+// those are home nodes, and no random draw changes them.
 func (t *Tracker) chooseRoutes(now time.Time) (routes []Route, routed shard.Set) {
 	if len(t.regions) == 0 || !t.regions[0].isHome {
 		return nil, routed
 	}
-	demanding := &t.batcher.demandingRead
+	demanding, regions := &t.batcher.demandingRead, t.regions[:1]
 	demanding.tracker, demanding.Timeout, demanding.ExcludeStale, demanding.random = t, api.DefaultDeadline/2, true, math.Nextafter(1, 0)
 	s := scheduler{Gather: demanding, now: now, timeLeft: demanding.Timeout}
+	if t.hasRemoteRoutes.Load() {
+		demanding.Timeout, demanding.random, s.timeLeft = api.DefaultDeadline, t.random.Float64(), api.DefaultDeadline-maxBatchInterval
+		regions = s.orderRegions(make([]*region, 0, 8), false)
+	}
 	copyRandom := t.copyDraw.shareDraw(t.random.Float64(), now)
 	routes = make([]Route, 0, t.batcher.fanOut)
-	for _, peer := range t.regions[0].peers {
-		peer = peer.rotateCopy(copyRandom)
-		offered := s.getOfferedShards(peer, tierPreferred)
-		if offered == nil || !t.suitsFrames(peer, now) {
-			continue
-		}
-		if shards := offered.Subtract(routed); !shards.IsEmpty() {
-			routes = append(routes, Route{Call: Call{Peer: peer, Shards: shards, SentAt: now}, Position: len(routes)})
-			routed = routed.Union(shards)
+	var decided shard.Set
+	for _, region := range regions {
+		for _, peer := range region.peers {
+			peer = peer.rotateCopy(copyRandom)
+			offered := s.getOfferedShards(peer, tierPreferred)
+			if offered == nil {
+				continue
+			}
+			if shards := offered.Subtract(decided); !shards.IsEmpty() && t.suitsFrames(peer, now) {
+				routes = append(routes, Route{Call: Call{Peer: peer, Shards: shards, SentAt: now, RoundTrip: region.roundTrip}, Position: len(routes)})
+				routed = routed.Union(shards)
+			}
+			decided = decided.Union(*offered)
 		}
 	}
 	return routes, routed
@@ -159,9 +172,11 @@ func (t *Tracker) recordFrame(route *Route, now time.Time) {
 	if route.CallCount == 0 {
 		return
 	}
-	route.Peer.assignLane(&route.Call, -1, t.getLaneTimeout())
-	route.laneSequence += uint32(route.CallCount - 1)
-	route.Peer.lanes[route.Lane].sentCount = route.laneSequence
+	if route.RoundTrip == 0 {
+		route.Peer.assignLane(&route.Call, -1, t.getLaneTimeout())
+		route.laneSequence += uint32(route.CallCount - 1)
+		route.Peer.lanes[route.Lane].sentCount = route.laneSequence
+	}
 	for range route.CallCount {
 		route.Peer.recordSend(now)
 		t.hedging.recordCall()

@@ -41,7 +41,8 @@ func (m *model) sendBatch(batchTime time.Time) {
 		var asked shard.Set
 		for index := range delegation.Routes {
 			call := delegation.DescribeCall(&delegation.Routes[index])
-			if call.Shards.Overlaps(&asked) || !call.Peer.region.isHome {
+			mayLeaveRegion := m.tracker.hasRemoteRoutes.Load() && !call.IsLookup
+			if call.Shards.Overlaps(&asked) || (!call.Peer.region.isHome && !mayLeaveRegion) {
 				m.Fatalf("the route to %s overlaps another or leaves the region", call.Peer.ID)
 			}
 			asked = asked.Union(call.Shards)

@@ -115,7 +115,6 @@ type Gather struct {
 	copyRandom       float64 // Chooses among a node and its readers instead.
 	weight           int64   // Held in Admission from Begin until Finish.
 	scatterWeight    int64   // weight if the read counts as scattered, otherwise 0.
-	maxRoundTrip     time.Duration
 	replyBytes       int
 	hasStalledCall   bool
 	firstIndex       int // Of the attempts since the restart, or 0 without one.

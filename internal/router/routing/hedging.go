@@ -51,8 +51,10 @@ func (h *hedging) getReserve(priority hedgePriority) float64 {
 	return [...]float64{capacity * 3 / 4, capacity / 4, capacity / 8, 1, 1 - max(capacity/4, minHedgeCapacity)}[priority]
 }
 
+func (h *hedging) hasToken(priority hedgePriority) bool { return h.tokens >= h.getReserve(priority) }
+
 func (h *hedging) takeToken(priority hedgePriority) bool {
-	if h.tokens < h.getReserve(priority) {
+	if !h.hasToken(priority) {
 		return false
 	}
 	h.tokens--

@@ -41,9 +41,18 @@ func (t *delayTotals) addScaled(other delayTotals, factor float64) {
 // delayHistory describes how long one peer's calls take beyond the round trip and their execution. It is guarded by Tracker.mutex.
 type delayHistory struct {
 	tick, recent delayTotals
+	tail         tailHistory
 	// Invariant: 0 <= divertedShare <= 1. It is the share of reads that prefer another replica.
 	divertedShare float64
 	hasLongTail   bool
+}
+
+// recordReply is recordCall for a call that the peer has answered.
+func (h *delayHistory) recordReply(delay, medianDelay time.Duration) {
+	h.recordCall(delay, medianDelay)
+	if delay < maxTailDelay {
+		h.tail.recordCall(delay - max(medianDelay, h.getMeanDelay()))
+	}
 }
 
 func (h *delayHistory) recordCall(delay, medianDelay time.Duration) {
@@ -64,6 +73,7 @@ func estimateTransferTime(reply *storageapi.QueryReply) time.Duration {
 }
 
 func (h *delayHistory) endTick() {
+	h.tail.endTick()
 	h.recent.addScaled(h.recent, -TickInterval.Seconds()/historyTime.Seconds())
 	h.recent.addScaled(h.tick, min(1, maxTickWeight/h.tick.weight))
 	h.tick = delayTotals{}
@@ -90,31 +100,39 @@ func findLowerMedian[T cmp.Ordered](values []T) (median T) {
 // updateDivertedShares ends a tick. Only the delay above that of the home region's median node counts,
 // because load that delays all nodes, or the router itself, would only move to the other regions.
 func (t *Tracker) updateDivertedShares() {
-	delays, lateShares := make([]time.Duration, 0, 64), make([]float64, 0, 64)
+	delays, lateShares, squares := make([]time.Duration, 0, 64), make([]float64, 0, 64), make([]float64, 0, 64)
 	for _, peer := range t.peers {
 		peer.history.endTick()
 		if peer.region.isHome && !peer.isUnreachable {
 			delays, lateShares = append(delays, peer.history.getMeanDelay()), append(lateShares, peer.history.getLateShare())
+			squares = append(squares, peer.history.tail.getMeanSquare())
 		}
 	}
-	usualDelay, usualLateShare := findLowerMedian(delays), findLowerMedian(lateShares)
+	usualDelay, usualLateShare, usualSquare := findLowerMedian(delays), findLowerMedian(lateShares), findLowerMedian(squares)
+	estimateCompletion := func(p *Peer) time.Duration { return p.region.roundTrip + max(p.history.getMeanDelay(), usualDelay) }
+	divertedCount := 0
 	t.batcher.hasLongTailNode = false
 	for _, peer := range t.peers {
-		peer.history.divertedShare, peer.history.hasLongTail = 0, peer.history.getLateShare() > longTailShare+2*usualLateShare
-		t.batcher.hasLongTailNode = t.batcher.hasLongTailNode || (peer.region.isHome && peer.history.hasLongTail)
+		gap := t.findTailGap(peer, usualDelay, usualSquare)
 		if peer.history.getMeanDelay() > usualDelay+minLaneTimeout && !t.queueDelay.isCongested() {
-			peer.history.divertedShare = min(float64(t.findCompletionGap(peer, usualDelay))/float64(maxCompletionGap), 1)
+			gap = max(gap, t.findGapToBestReplica(peer, estimateCompletion))
+		}
+		peer.history.divertedShare = min(float64(gap)/float64(maxCompletionGap), 1)
+		peer.history.hasLongTail = peer.history.getLateShare() > longTailShare+2*usualLateShare
+		t.batcher.hasLongTailNode = t.batcher.hasLongTailNode || (peer.region.isHome && peer.history.hasLongTail)
+		if peer.region.isHome && gap > 0 {
+			divertedCount++
 		}
 	}
+	t.hasRemoteRoutes.Store(divertedCount >= minRemoteRouteCount)
 }
 
-// findCompletionGap returns how much sooner the best other replica of peer's first shard is expected to answer, or 0.
-func (t *Tracker) findCompletionGap(peer *Peer, usualDelay time.Duration) (gap time.Duration) {
-	estimateCompletion := func(p *Peer) time.Duration { return p.region.roundTrip + max(p.history.getMeanDelay(), usualDelay) }
+// findGapToBestReplica returns how much sooner the best other replica of peer's first shard answers by estimateTime, or 0.
+func (t *Tracker) findGapToBestReplica(peer *Peer, estimateTime func(*Peer) time.Duration) (gap time.Duration) {
 	for id := range peer.assigned.All() {
 		for _, other := range t.replicas[id] {
 			if !other.isUnreachable {
-				gap = max(gap, estimateCompletion(peer)-estimateCompletion(other))
+				gap = max(gap, estimateTime(peer)-estimateTime(other))
 			}
 		}
 		break

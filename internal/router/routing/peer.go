@@ -208,7 +208,8 @@ type region struct {
 	peers  []*Peer
 	relays []*Peer
 	// peersByShard spares a lookup a pass over all peers. It is nil if there are none.
-	peersByShard [][]*Peer
+	peersByShard     [][]*Peer
+	hasDisjointPeers bool // No shard has several of peers.
 	// roundTrip is the minimum of the recent samples, so it excludes queueing.
 	// It is 0 for the home region, and positive for any other.
 	roundTrip time.Duration
@@ -224,11 +225,12 @@ func newRegion(name string, isHome bool) *region {
 
 func (r *region) addPeer(peer *Peer, shardCount int) {
 	if r.peersByShard == nil {
-		r.peersByShard = make([][]*Peer, shardCount)
+		r.peersByShard, r.hasDisjointPeers = make([][]*Peer, shardCount), true
 	}
 	r.peers = append(r.peers, peer)
 	for id := range peer.assigned.All() {
 		r.peersByShard[id] = append(r.peersByShard[id], peer)
+		r.hasDisjointPeers = r.hasDisjointPeers && len(r.peersByShard[id]) == 1
 	}
 }
 

@@ -57,9 +57,9 @@ func (g *Gather) newScheduler(isLookup bool, now, deadline time.Time) scheduler 
 	return s
 }
 
-// sendRemoteCalls makes those calls of a read that waits for its batch that leave the region. They have no time to spare, and no batch to share.
+// sendRemoteCalls makes those calls of a read that waits for its batch that leave the region. They have no time to spare, and usually no batch to share.
 func (g *Gather) sendRemoteCalls(now time.Time) {
-	if !g.tracker.mayLeaveRegion.Load() {
+	if !g.tracker.mayLeaveRegion.Load() || (g.tracker.hasRemoteRoutes.Load() && g.needsPlainScatter()) {
 		return
 	}
 	shards := g.getOutstandingShards()
@@ -166,7 +166,7 @@ func (s *scheduler) waitUntil(wakeAt time.Time) bool {
 
 // assignShards adds calls for shards, and returns those for which no replica qualifies.
 func (s *scheduler) assignShards(shards shard.Set, how dispatch) shard.Set {
-	if shards.IsEmpty() {
+	if shards.IsEmpty() || (how.purpose == PurposeHedge && !s.canAffordHedge(how)) {
 		return shards
 	}
 	firstIndex := len(s.attempts)
@@ -182,7 +182,7 @@ search:
 			s.tracker.raisedLimitUntil = s.now.Add(raisedLimitTime)
 		}
 		for _, region := range regions {
-			for _, peer := range s.listCandidates(region) {
+			for _, peer := range s.listCandidates(region, &shards) {
 				peer = peer.rotateCopy(s.copyRandom)
 				offered := s.getOfferedShards(peer, tier)
 				if offered == nil {
@@ -203,9 +203,19 @@ search:
 }
 
 // listCandidates returns the peers of region that may hold a shard that is being assigned.
-func (s *scheduler) listCandidates(region *region) []*Peer {
-	if s.isLookup && s.isListsOnly && region.peersByShard != nil {
+func (s *scheduler) listCandidates(region *region, shards *shard.Set) []*Peer {
+	if region.peersByShard == nil {
+		return nil
+	}
+	if s.isLookup && s.isListsOnly {
 		return region.peersByShard[s.ViewerShard]
+	}
+	for id := range shards.All() {
+		// The shards of a hedge usually have one node in each region.
+		if holders := region.peersByShard[id]; region.hasDisjointPeers && holders != nil && shards.Subtract(holders[0].assigned).IsEmpty() {
+			return holders
+		}
+		break
 	}
 	return region.peers
 }
@@ -344,8 +354,10 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 		}
 		if how.purpose != PurposeHedge {
 			s.tracker.hedging.recordCall()
-		} else if !s.allowHedge(how) {
+		} else if !s.canAffordHedge(how) {
 			continue
+		} else if !s.tracker.policy.UnlimitedHedging {
+			s.tracker.hedging.takeToken(how.priority)
 		}
 		s.hasAskedCopy = s.hasAskedCopy || unsent[index].IsCopyLookup
 		if mayLackShards := s.isListsOnly || s.hasAskedCopy; s.isLookup && mayLackShards && !unsent[index].Peer.region.isHome {
@@ -368,7 +380,6 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 		attempt.GroupMinScores = s.selectGroupMinScores(&attempt.Call)
 		attempt.Peer.recordSend(s.now)
 		s.assignLane(&attempt.Call, how.overdue)
-		s.maxRoundTrip = max(s.maxRoundTrip, attempt.RoundTrip)
 		s.outbox = append(s.outbox, attempt.Call)
 		s.followAttempt(attempt.Index, attempt.Shards)
 	}
@@ -386,10 +397,10 @@ func (s *scheduler) assignLane(call, overdue *Call) {
 	call.Peer.assignLane(call, avoidedLane, s.tracker.getLaneTimeout())
 }
 
-func (s *scheduler) allowHedge(how dispatch) bool {
+func (s *scheduler) canAffordHedge(how dispatch) bool {
 	t := s.tracker
 	if t.policy.NoHedging || t.policy.UnlimitedHedging {
 		return t.policy.UnlimitedHedging
 	}
-	return (how.priority >= priorityStalled || !t.queueDelay.isCongested()) && t.hedging.takeToken(how.priority)
+	return (how.priority >= priorityStalled || !t.queueDelay.isCongested()) && t.hedging.hasToken(how.priority)
 }

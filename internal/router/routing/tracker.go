@@ -59,21 +59,23 @@ type Tracker struct {
 
 	timerDelay     timerDelay
 	mayLeaveRegion atomic.Bool // At the last tick, reads passed over some node of the home region.
-	homeRegion     string
-	relayOffset    int        // Spreads the routers' choices of relays.
-	mutex          sync.Mutex // Guards the fields below, and those of every Peer and region.
-	policy         Policy
-	random         *rand.Rand
-	peers          []*Peer   // Sorted by ID.
-	probed         []*Peer   // The peers, then the relays.
-	regions        []*region // Sorted by round trip, the home region first.
-	replicas       [][]*Peer // The full replicas, indexed by shard.
-	hedging        hedging
-	writeHedging   hedging
-	batcher        batcher
-	writeLoad      writeLoad
-	copyDraw       copyDraw
-	viewerCopies   viewerCopies
+	// hasRemoteRoutes is set while so many nodes are slow that a batch also sends frames to other regions.
+	hasRemoteRoutes atomic.Bool
+	homeRegion      string
+	relayOffset     int        // Spreads the routers' choices of relays.
+	mutex           sync.Mutex // Guards the fields below, and those of every Peer and region.
+	policy          Policy
+	random          *rand.Rand
+	peers           []*Peer   // Sorted by ID.
+	probed          []*Peer   // The peers, then the relays.
+	regions         []*region // Sorted by round trip, the home region first.
+	replicas        [][]*Peer // The full replicas, indexed by shard.
+	hedging         hedging
+	writeHedging    hedging
+	batcher         batcher
+	writeLoad       writeLoad
+	copyDraw        copyDraw
+	viewerCopies    viewerCopies
 	// queueDelay is what the home region's calls take beyond their execution, and so says when one is overdue.
 	// nodeWait is the part of it that they wait for a node, and so measures the load.
 	queueDelay, nodeWait delayEstimator
@@ -316,7 +318,7 @@ func (t *Tracker) recordReply(call *Call, reply *storageapi.QueryReply, now time
 	if reply.Refusal == storageapi.RefusalOverloaded {
 		call.Peer.history.recordCall(api.DefaultDeadline, t.queueDelay.median)
 	} else {
-		call.Peer.history.recordCall(delay-estimateTransferTime(reply), t.queueDelay.median)
+		call.Peer.history.recordReply(delay-estimateTransferTime(reply), t.queueDelay.median)
 	}
 	if isHome {
 		call.Peer.meanDelay += (delay - call.Peer.meanDelay) / 16
