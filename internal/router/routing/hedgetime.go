@@ -8,9 +8,6 @@ import (
 
 // This file decides when a scheduler hedges a call, and with which priority. hedging.go has the budget.
 
-// Stragglers hold at most one in maxStragglerFraction of a read's shards.
-const maxStragglerFraction = 20
-
 // chooseHedgeDelay returns how long beyond its round trip a call may take before it is hedged.
 func (s *scheduler) chooseHedgeDelay(attempt *attempt) time.Duration {
 	timeLeft := s.Timeout - attempt.SentAt.Sub(s.Start)
@@ -57,8 +54,6 @@ func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 	switch {
 	case isUnresponsive:
 		hedge.priority = priorityEssential
-	case s.isStraggler(overdue):
-		hedge.priority = priorityStalled
 	case s.isQueued(&overdue.Call):
 		s.waitUntil(s.now.Add(minLaneTimeout))
 		return
@@ -80,16 +75,6 @@ func (s *scheduler) hedgeAttempt(overdue *attempt, shards shard.Set) {
 	}
 	hedge.mayRepeat = true
 	s.assignShards(shards, hedge)
-}
-
-// isStraggler reports whether nearly all other nodes of a wide scatter have replied, and another region could still answer.
-// The region is then not too busy for this read, and one hedge may complete it.
-func (s *scheduler) isStraggler(overdue *attempt) bool {
-	if s.isLookup || overdue.RoundTrip > 0 || len(s.tracker.regions) == 1 {
-		return false
-	}
-	hasTime := s.tracker.regions[1].roundTrip+s.tracker.queueDelay.median < s.timeLeft
-	return hasTime && s.Shards.Subtract(s.merged).Len()*maxStragglerFraction <= s.Shards.Len()
 }
 
 // isQueued reports whether the node of call is still working through the calls before it, or has a lasting queue, in which calls overtake each other.
