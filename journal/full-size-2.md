@@ -11,7 +11,7 @@ Only that size shows the cost of a search on a full node together with the tail 
 ## Result
 
 **The peak was not better than on 0.3.0: 56 to 65% good on 105 to 109 cores, against 61% on 117.** At a quarter of the peak, 96% were good instead of 79 to 92%, and writes waited 0.2 s instead of 5 to 32.
-The hosts were busier than in the first run: they took 15% of the mean storage machine at 15,000 queries/s, against 9%.
+The hosts were busier than in the first run: at 15,000 queries/s they took 11% of the median storage machine and 35% at p90, against 5 and 24%.
 
 One run of `7d378a79` with the setup of the first, TLS, and the standard workload with `eventual` batches. Each trial has 45 s after a warm-up of 12.
 

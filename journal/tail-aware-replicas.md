@@ -23,12 +23,14 @@ A second replay replaced a node by another one plus the round trip, if K times i
 
 A memory of 2 s was as good as 5, and better than 15. So the rule is the mean plus four deviations over 2 s.
 
-## Two corrections from the model
+## Three corrections from the model
 
 - Squares of the whole delay kept calls away for seconds after a node with a constant delay had recovered. They now count only what exceeds the node's own mean.
 - One stall of 200 ms predicts no other, but moved calls. Timeouts, and replies after 50 ms, no longer count.
+- A remote replica that had taken over a stalled node's calls lost them to a region 32 ms away, which broke the bound of `node-stalls` by two feeds. Neither the home replica nor one beyond 25 ms is an alternative now.
+  Ignoring the backlog after a stall, and capping the mean, were wrong guesses at that cause. The runs on 204 machines preceded this correction.
 
-In the model, with 5 of 64 nodes paused for half of the time and 8 for a fifth, complete scatters rose from 64–75% to 94–97% with a round trip of 12 ms, and from 63–69% to 88–91% with 22 ms (three seeds, before the second correction).
+In the model, with 5 of 64 nodes paused for half of the time and 8 for a fifth, complete scatters rose from 64–75% to 94–97% with a round trip of 12 ms, and from 63–69% to 88–91% with 22 ms (three seeds, after the first correction only).
 Over 18 seeds, four single faults changed by at most 0.06 points.
 
 Ten nodes called one by one would more than double a router's socket writes. So from two moved nodes on, a batch sends frames to other regions too, and those calls wait for it.

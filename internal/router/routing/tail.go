@@ -3,6 +3,8 @@ package routing
 import (
 	"math"
 	"time"
+
+	"github.com/feeddb/feeddb/api"
 )
 
 // A scatter ends with its last reply, so what matters of a node is its tail. A shared machine that is paused for a third of the time
@@ -43,10 +45,19 @@ func (h *tailHistory) endTick() {
 
 func (h *tailHistory) getMeanSquare() float64 { return h.squares / (h.weight + tailPriorWeight) }
 
+// isAlternativeTo excludes a region that is too far to leave time for a tail of its own. It also excludes
+// the home replica for a remote peer, which is called only if that one is not.
+func (p *Peer) isAlternativeTo(peer *Peer) bool {
+	return p.region.roundTrip <= api.DefaultDeadline/2 && (peer.region.isHome || !p.region.isHome)
+}
+
 // findTailGap returns by how much another replica's tail is clearly shorter than peer's, or 0.
 // It leaves out the figures of the median node, since a pause of the router delays the replies of all nodes.
 func (t *Tracker) findTailGap(peer *Peer, usualDelay time.Duration, usualSquare float64) time.Duration {
 	estimateTail := func(p *Peer) time.Duration {
+		if p != peer && !p.isAlternativeTo(peer) {
+			return time.Hour
+		}
 		deviation := math.Sqrt(max(p.history.tail.getMeanSquare()-usualSquare, 0))
 		return p.region.roundTrip + max(p.history.getMeanDelay()-usualDelay, 0) + time.Duration(tailFactor*deviation)
 	}
