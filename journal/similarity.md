@@ -50,3 +50,19 @@ Its best of six indexes at a recall of 0.95 was `IVF2048,PQ64x4fsr,Refine(SQ8)`;
 
 The target, twice faiss's rate under writes, is not met: the medians give 1.5 times without writes and 0.9 with them. Under writes, a seventh of a query reads the memtable's rows, and small segments add their centroids and lists.
 The kernel of the lists takes a quarter, and waits for memory.
+
+## The whole page
+
+Local runs on four cores of a busy machine, with the load generator, 600,000 items, two nodes and one router a region, at 1,200 queries/s. Each has its own seed. The last two are of a later build.
+
+| Feed, CPU µs | Page, CPU µs | Ratio | One call; under writes | Recall; worst twentieth |
+|---|---|---|---|---|
+| 169 | 662 | 3.9 | 100%; 100% | 0.994; 0.94 |
+| 208 | 942 | 4.5 | 92%; 92% | 0.997; 0.98 |
+| 198 | 1,020 | 5.2 | 100%; 100% | 0.993; 0.97 |
+
+The ratio misses its limit of 3. The tier's search takes about 150 µs without the similarity and 365 with it, because it reads about 20,000 entries of a head, each with its 128 bytes.
+Narrower copies in heads, and one kernel for cosines, boosts and the selection, were not tried. Caching the estimate's rank counts and prefetching gave no gain that stood out from the noise: 349 to 422 µs before, and 351 to 378 after.
+
+`replace-vectors` replaced 300,000 vectors in 40 s at 500 queries/s on the same cores. No answer was wrong, recall was 0.998, and writes were visible within 242 ms. But the tier answered 71% of the pages instead of 95%,
+and the others saturated the cores: 80% of the answers were good. With 600,000 in 8 s, 6% were. Neither scenario has run on a machine of its own, on a dense node, or with 10 million items.
