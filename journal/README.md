@@ -16,6 +16,11 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Making a scan of summed boosts shorter](summed-scan.md)
 - [How many specific rules a top tier has](top-tier-rules.md)
 - [Weights](weights.md)
+- [Similarity](similarity.md)
+- [Prefixes, typos and relevance](text-match.md)
+- [Counting matches, and explaining omissions](counts.md)
+- [The memory of a further rank profile](further-profiles.md)
+- [Live heads](live-heads.md)
 - [Reranking](reranking.md)
 - [Exploration](exploration.md)
 - [Filters on counters](counter-filters.md)
@@ -85,6 +90,11 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Control from one queue delay](simpler-control.md)
 - [What counts as overload](admission-signals.md)
 - [Answers on slow machines](slow-machines.md)
+- [Choosing replicas by their tails](tail-aware-replicas.md)
+- [A second copy of viewers in each region](viewer-copy.md)
+- [A writer that does not stop for one shard](writer-isolation.md)
+- [The tail of storage nodes at the peak](storage-tail.md)
+- [A router's cost, third attempt](router-cost.md)
 - [How clients choose a router](router-choice.md)
 - [Routers that collapse under overload](overload-collapse.md)
 - [Tracing late and degraded answers](late-answers.md)
@@ -101,8 +111,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Baseline](baseline.md)
 - [Following the bottleneck on 32 cores](peak-rounds.md)
 - [Redis as the peer](redis-peer.md)
+- [OpenSearch as the peer for autocomplete and typos](opensearch-peer.md)
 - [The test on separate machines](multi-machine.md)
 - [Where the time goes at full size](full-size.md)
+- [The main job at full size on 0.4.0](full-size-2.md)
 - [The load generator for two classes of write and 2 billion items](load-generator.md)
 - [Where the time goes on 32 cores](time-table.md)
 - [Assigning cores to a local cluster](core-assignment.md)
