@@ -8,7 +8,7 @@ And one client's pipelined requests raised the mean wait for all.
 
 ## Design
 
-[Routing](../docs/routing.md#overload) has the rules. The limits and their controller are unchanged. Their inputs are now the wait that each reply reports,
+[Routing](../docs/internals/routing.md#overload) has the rules. The limits and their controller are unchanged. Their inputs are now the wait that each reply reports,
 and the time that reads are ready but not running in the router. One state, *saturated*, replaces the two that a refusal and a socket delay set.
 The whole delay of calls still says when one is overdue, so there are two estimators where there was one.
 

@@ -64,7 +64,7 @@ starts a goroutine or opens a file.
 - Four packages replace a file through `renameio`. Each call is one line, and they differ in the durability that they need.
 - `meta.Cache.Install`, `query.NewKeyList` and `schema.KeywordsValue` are called only by tests, in other packages.
 - `client` keeps its own sleep, because it imports nothing from `internal/`.
-- *Vouch* and *seal* are terms of the protocol, which [the manual](../docs/replication.md) explains.
+- *Vouch* and *seal* are terms of the protocol, which [the manual](../docs/internals/replication.md) explains.
 
 ## Second review
 

@@ -95,7 +95,7 @@ The benchmark passed a time window as one range. Clients send `gte` and `lt` as 
 which covers half of a segment, and on a real cluster that cost 11 ms more than a feed. Ranges on one
 field are now intersected (71225fd).
 
-Five cases still cost more than 5 times the index time of a standard feed (docs/index.md): 30,000 seen
+Five cases still cost more than 5 times the index time of a standard feed (docs/internals/index.md): 30,000 seen
 items (21 times), one shard of a node (11), a counter filter that matches 0.2% (10), limit 500 (8) and a
 24-hour window (7). The first has to skip 9,000 entities a node, at about 100 ns each.
 

@@ -1,6 +1,6 @@
 # Which limits of the guarantees are unavoidable
 
-Each caveat in [guarantees](../docs/guarantees.md) and [replication](../docs/replication.md), except those on the order of delayed or resent writes,
+Each caveat in [guarantees](../docs/guarantees.md) and [replication](../docs/internals/replication.md), except those on the order of delayed or resent writes,
 was checked for a cause that could be removed. "Unavoidable" assumes what the product promises: a cut-off region restarts and takes writes
 by itself, a silent node cannot be told from a cut-off one, and a node cannot tell that its disk is an old copy. These are arguments, not formal proofs.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 A router took 147 us for a query and its ops, and a fifth of that searched the top tier for feeds. [Two passes](top-tier-search-cost.md) over that search had gained 20%.
-It read immutable heads, then the row of each candidate, then the memtables, and each flush rebuilt all heads. [The manual](../docs/top-tier.md#live-heads) describes what replaced it.
+It read immutable heads, then the row of each candidate, then the memtables, and each flush rebuilt all heads. [The manual](../docs/internals/top-tier.md#live-heads) describes what replaced it.
 
 ## Options
 

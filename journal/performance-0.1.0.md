@@ -95,7 +95,7 @@ one answer was late and **14 to 20% of the queries failed**, presumably with 429
 | `rare-language`, `time-window`, `search`, `disjoint-words`, `chinese`, `japanese`, `thai` | 0.8 to 1.2 |
 | `entity-reads` | 0.6 |
 
-In the [index](../docs/index.md) alone, five kinds of query cost 7 to 21 times a feed.
+In the [index](../docs/internals/index.md) alone, five kinds of query cost 7 to 21 times a feed.
 
 | Case | Result |
 |---|---|

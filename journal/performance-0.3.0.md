@@ -125,7 +125,7 @@ Rows marked * have 300,000 items. Each cell has the median and then the worst ru
 | `unprovable-flood`: the feeds | 83.4; 79.2 | 24; 75 | 9; 11 | 0; 0 | 9,048; 11,244 | 89; 98 |
 | `query-overload`, 48,000 queries/s offered | 52.0; 33.2 | 1,460; 6,342 | 101; 439 | 0; 0 | 91,269; 125,404 | 106; 195 |
 
-- The other late answers waited in a socket, for a TLS handshake, or in the load generator. In `restart-routers` and `tier-burst` the generator saturated on handshakes. These runs predate the routers' [flow control](../docs/routing.md#overload) for them.
+- The other late answers waited in a socket, for a TLS handshake, or in the load generator. In `restart-routers` and `tier-burst` the generator saturated on handshakes. These runs predate the routers' [flow control](../docs/internals/routing.md#overload) for them.
 - With that flow control, at `--nodes-per-region 3 --rate 5000 --duration 8s`, five runs each of `restart-routers` and `lose-region` all recovered within 0.4 s.
 - The overload leaves 25,000 good answers/s, and 16,000 in the worst run, of a capacity of 24,000. Its writes meet their limit of 1 s.
 - On a host that withheld 4 to 5 cores, `unprovable-flood` left 2 to 15% of the feeds good, with a write p99 of up to 3.8 s.

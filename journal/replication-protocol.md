@@ -1,7 +1,7 @@
 # Replication protocol
 
 The problem: two fsynced logs behind each acknowledgement, writes on both sides of a split, and an exact list of stale
-shards, for up to 768 storage nodes. [docs/replication.md](../docs/replication.md) describes the result. The choices
+shards, for up to 768 storage nodes. [docs/internals/replication.md](../docs/internals/replication.md) describes the result. The choices
 below were argued and then simulated; the rejected options were not built.
 
 ## Where the starting design changed

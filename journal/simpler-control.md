@@ -35,7 +35,7 @@ and the write pacer and the limit on bulk queries had none. Percentages are comp
 
 ## The new design in that simulation
 
-[Routing](../docs/routing.md) has its rules.
+[Routing](../docs/internals/routing.md) has its rules.
 
 | Fault | Before | After |
 |---|---|---|

@@ -64,5 +64,5 @@ The thresholds stay. The hedge for the last shards is in the commit "Hedge the l
 
 ## What it costs
 
-A shard that is read from another region has no read-your-writes, and this rule sends more searches there. Viewers' lookups go to the [viewer copy](../docs/viewer-copy.md) instead.
+A shard that is read from another region has no read-your-writes, and this rule sends more searches there. Viewers' lookups go to the [viewer copy](../docs/internals/viewer-copy.md) instead.
 A router with few calls, or a region with under 8 nodes, never applies the rule.

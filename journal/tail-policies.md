@@ -70,7 +70,7 @@ With the generator on its own cores (100,000 items), the rate of good answers ho
 
 ## The second design
 
-[docs/routing.md](../docs/routing.md) gives its rules. The first step, 461306a, changed lanes, admission, pacing and hedging together.
+[docs/internals/routing.md](../docs/internals/routing.md) gives its rules. The first step, 461306a, changed lanes, admission, pacing and hedging together.
 Three alternating runs of a draft of it against the first design, at 28,000 queries/s for 4 s with 300,000 items, on a host that withheld up to 6 cores:
 
 | Scenario | First design | Second design |

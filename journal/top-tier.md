@@ -4,7 +4,7 @@
 
 With 32 storage nodes a region and TLS, 0.1.0 spent 2.4 ms of CPU on a query, against 0.3 ms with 3 nodes, because every query called every node.
 The targets were 1.5 calls for a feed, 4 for the standard mix, and 250 us a query without writes. The first is met. **The other two are missed:** 5.1 calls and about 490 us.
-[The manual](../docs/top-tier.md) describes what was built. Unless stated, figures are single runs of 5 to 10 s on 32-core virtual machines, whose hosts differ by up to two times.
+[The manual](../docs/internals/top-tier.md) describes what was built. Unless stated, figures are single runs of 5 to 10 s on 32-core virtual machines, whose hosts differ by up to two times.
 
 ## Designs, modelled first
 

@@ -14,7 +14,7 @@ And for an `immediate` write it was wrong: [the region's queries kept reading th
 | Wait until every current replica's proof covers the write | Not built. Proofs are up to 1.5 s old, so they would have to be renewed several times as often, on idle shards too |
 | The node at home names the shard stale at once | Not built. Each write would move the top tiers' source there and back, and with distant regions it would degrade every answer |
 | Never divert an `immediate` write | It waits as long for a slow disk, and a paused or dead node still needs an answer |
-| **The router calls the node at home, which catches up or turns stale** | Kept. [Replication](../docs/replication.md#fences) has the rules |
+| **The router calls the node at home, which catches up or turns stale** | Kept. [Replication](../docs/internals/replication.md#fences) has the rules |
 
 A paused node answers no call, so its published proofs now expire after 750 ms. That is the shortest time that an idle node, which ticks every 500 ms, can keep.
 Readers had their own gate, with a timeout of 250 ms after which they served without the write for up to 2 s. They now hold leases in the top tiers' gate, and the second gate is gone.

@@ -13,11 +13,11 @@ import (
 
 const modulePrefix = "github.com/feeddb/feeddb/"
 
-// layerTable maps each package in the table of docs/architecture.md to its row. Lower layers have higher rows.
+// layerTable maps each package in the table of docs/internals/architecture.md to its row. Lower layers have higher rows.
 type layerTable map[string]int
 
 func readLayerTable(t *testing.T) layerTable {
-	document, err := os.ReadFile("../../docs/architecture.md")
+	document, err := os.ReadFile("../../docs/internals/architecture.md")
 	assertion.RequireNoError(t, err)
 	_, table, _ := strings.Cut(string(document), "| Layer | Packages |")
 	table, _, _ = strings.Cut(table, "\n\n")
@@ -53,14 +53,14 @@ func TestImportsFollowDocumentedLayers(t *testing.T) {
 		importer, imports, _ := strings.Cut(line, " ")
 		importerRow, found := layers.findRow(importer)
 		if !found {
-			t.Errorf("package %s is absent from the table in docs/architecture.md", importer)
+			t.Errorf("package %s is absent from the table in docs/internals/architecture.md", importer)
 		}
 		for imported := range strings.FieldsSeq(imports) {
 			if isUnder(imported, "lab") && !isUnder(importer, "lab") && !isUnder(importer, "cli") {
 				t.Errorf("package %s imports %s, but only cli and lab may import lab", importer, imported)
 			}
 			if row, found := layers.findRow(imported); strings.HasPrefix(imported, modulePrefix) && found && row < importerRow {
-				t.Errorf("package %s imports %s, which docs/architecture.md puts in a higher layer", importer, imported)
+				t.Errorf("package %s imports %s, which docs/internals/architecture.md puts in a higher layer", importer, imported)
 			}
 		}
 	}

@@ -14,7 +14,7 @@ const (
 	maxPromiseLag = maxRejectStep + api.MaxOpIDAhead + maxClockDifference
 )
 
-// timekeeper gives a node its time and its timestamps. docs/clocks.md has the rules.
+// timekeeper gives a node its time and its timestamps. docs/internals/clocks.md has the rules.
 //
 // Writes are ordered by timestamp, and any node's wall clock may be wrong. So the physical part of a timestamp comes from
 // clusterTime, and a write is refused while its timestamp could break the order that its client's token or expiry requires.

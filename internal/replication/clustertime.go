@@ -10,7 +10,7 @@ import (
 // maxPlausibleDowntime is how far past savedTime a wall clock that no peer supports is believed.
 const maxPlausibleDowntime = 15 * time.Minute
 
-// clusterTime is a node's estimate of the time that the cluster agrees on. docs/clocks.md gives the rules.
+// clusterTime is a node's estimate of the time that the cluster agrees on. docs/internals/clocks.md gives the rules.
 //
 // The local wall clock may be wrong, so the estimate is a vote of the machines' clocks. But all clocks may be wrong
 // together, and reclamation cannot be undone. So a time from before the start also limits how fast that advances.

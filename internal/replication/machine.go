@@ -1,6 +1,6 @@
 // Package replication is the replication protocol of one storage node, as a deterministic state
 // machine without I/O. Time, randomness, messages and disk completions are its inputs; Drain and
-// TakeBatch return the work for a driver to perform. docs/replication.md explains the protocol,
+// TakeBatch return the work for a driver to perform. docs/internals/replication.md explains the protocol,
 // and internal/lab/simulation/testdata/traces shows it step by step.
 //
 // An entry passes through three states on each replica. It is appended once it is in a batch,

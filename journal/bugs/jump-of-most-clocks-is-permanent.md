@@ -14,7 +14,7 @@ Eviction, `reject_before` and the cutoff at a change of retention followed the m
 
 ## Fix
 
-They use a [safe time](../../docs/clocks.md#if-most-clocks-jump), which leaves out a recent jump ahead, and which a starting node copies from its peers. It is also saved in a file: the last logged timestamp, which was tried first, follows a jump. The clients replace an unused `op_id` that they dated before a correction.
+They use a [safe time](../../docs/internals/clocks.md#if-most-clocks-jump), which leaves out a recent jump ahead, and which a starting node copies from its peers. It is also saved in a file: the last logged timestamp, which was tried first, follows a jump. The clients replace an unused `op_id` that they dated before a correction.
 
 A safe time that may rise by only 1% over the monotonic clock was rejected: after a brief jump back by two days, it would lag for 200 days.
 

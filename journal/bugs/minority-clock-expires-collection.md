@@ -14,7 +14,7 @@ A router took the upper median of whatever clocks it had heard, its own included
 
 ## Fix
 
-`hlc.Estimator` serves both roles, with one vote for each storage machine and [three levels](../../docs/clocks.md). A change of retention and `reject_before` need the confirmed level. The lower median alone would only have moved the bug to slow clocks.
+`hlc.Estimator` serves both roles, with one vote for each storage machine and [three levels](../../docs/internals/clocks.md). A change of retention and `reject_before` need the confirmed level. The lower median alone would only have moved the bug to slow clocks.
 
 ## Cost
 

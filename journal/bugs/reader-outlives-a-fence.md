@@ -7,7 +7,7 @@ It needed a reader, and a source that had a slow disk, was shutting down, or had
 
 ## Causes
 
-A [fence](../../docs/replication.md#fences) may end without the write if the replica has stopped counting as current. Readers did not follow that in two cases.
+A [fence](../../docs/internals/replication.md#fences) may end without the write if the replica has stopped counting as current. Readers did not follow that in two cases.
 
 1. After 1.2 s a source makes the shard stale by reporting an older proof. A reader kept the newest proof that it had ever received, and so stayed current for up to 5 s.
 2. A node that had stopped ended every fence at once, because it serves nothing. Its readers serve for 750 ms longer. This happened at every graceful restart.

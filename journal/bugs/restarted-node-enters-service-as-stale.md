@@ -7,7 +7,7 @@ the node had caught up. `feeddb verify` reported `false_stale` in `kill-node`. I
 
 ## Cause
 
-Routers send a starting node's writes to another region, and [fence](../../docs/replication.md#fences) the node. A replica that was not in service ended
+Routers send a starting node's writes to another region, and [fence](../../docs/internals/replication.md#fences) the node. A replica that was not in service ended
 each fence at once, and in return required a proof as of that fence. The first proof is at least a round trip old, so it rarely covered the last fence.
 The replica entered service all the same, and was stale until the next heartbeat.
 

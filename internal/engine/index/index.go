@@ -1,5 +1,5 @@
 // Package index holds the visible entities of one collection on one node, and answers exact ranked
-// queries over them while their counters change. docs/index.md describes the design.
+// queries over them while their counters change. docs/internals/index.md describes the design.
 package index
 
 import (

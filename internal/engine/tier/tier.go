@@ -1,5 +1,5 @@
 // Package tier keeps the top tier: a router's partial replica of every shard, with bounds that prove
-// most pages exact without a call. docs/top-tier.md describes the design.
+// most pages exact without a call. docs/internals/top-tier.md describes the design.
 //
 // A router's Copy derives rules from the queries that it could not prove. A rule asks for the best entities that have
 // some terms, up to a size. A storage node's Publisher sends those entities, their later changes, and for each rule a bound on

@@ -114,7 +114,7 @@ func loadReplayVideos(t *testing.T, cluster *client.Client, start time.Time) {
 	}
 }
 
-// TestExplorationReplay runs at a small size by default. docs/personalised-pages.md has the command for 1,000 uploads.
+// TestExplorationReplay runs at a small size by default. docs/internals/personalised-pages.md has the command for 1,000 uploads.
 func TestExplorationReplay(t *testing.T) {
 	const clientCount = 8
 	cluster := clustertest.Start(t, localcluster.Options{NodesPerRegion: *replayNodeCount, RoutersPerRegion: 1, Network: "none"})

@@ -1,5 +1,5 @@
 // Package toptier runs the production code of the top tier, the index and routing.Gather on a simulated clock and network,
-// and checks every answer against brute force. A seed determines a run. docs/guarantees.md lists the checks.
+// and checks every answer against brute force. A seed determines a run. docs/internals/simulation.md lists the checks.
 //
 // Replication is a model: each shard has one log, of which each replica has applied a prefix.
 package toptier

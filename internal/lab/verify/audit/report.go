@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Check identifies one promise. docs/guarantees.md defines each.
+// Check identifies one promise. docs/verifier.md defines each.
 type Check string
 
 // Safety checks hold however slow the machine is.
