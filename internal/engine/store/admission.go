@@ -18,6 +18,17 @@ import (
 // Such ops can add at most 1 MiB to an entity's registers.
 const maxSmallOpBytes = 4 << 10
 
+// A logged op cannot be refused, because every replica must apply it. So assessor tells a write's origin beforehand
+// what its ops would do: how they grow the stored data, and whether a late one would overwrite a newer write (lateops.go).
+type assessor struct {
+	*storeState
+	collectionSet *collectionSet
+	tableStore    *tableStore
+
+	reservations reservations
+	lateOps      lateOps
+}
+
 // Growth classifies what an op adds to the stored data.
 type Growth uint8
 
@@ -70,34 +81,34 @@ type reservation struct {
 
 // AssessOps fills assessment for the encoded ops of a write. Unless isExhaustive is set, it examines them only if
 // one might exceed a limit. ReleaseAssessment must follow once the ops are applied or refused.
-func (s *Store) AssessOps(assessment *Assessment, payloads [][]byte, isExhaustive bool) {
+func (a *assessor) AssessOps(assessment *Assessment, payloads [][]byte, isExhaustive bool) {
 	assessment.Impacts = assessment.Impacts[:0]
-	if s.beginCall() != nil {
+	if a.beginCall() != nil {
 		return
 	}
-	defer s.endCall()
+	defer a.endCall()
 	untilSample := rand.IntN(setSampleBytes)
 	for _, payload := range payloads {
 		isExhaustive = isExhaustive || len(payload) > maxSmallOpBytes
 		untilSample -= len(payload)
 		if untilSample < 0 {
 			untilSample = setSampleBytes
-			assessment.sampleOp(s, payload)
+			assessment.sampleOp(a, payload)
 		}
 	}
-	if isExhaustive || s.setSizes.hasLargeSets() {
+	if isExhaustive || a.setSizes.hasLargeSets() {
 		for _, payload := range payloads {
-			assessment.Impacts = append(assessment.Impacts, assessment.assessOp(s, payload))
+			assessment.Impacts = append(assessment.Impacts, assessment.assessOp(a, payload))
 		}
 	}
 }
 
 // decodeOp sets op, and returns a nil shard for an invalid one.
-func (a *Assessment) decodeOp(s *Store, payload []byte) (*shardState, entityReference) {
+func (a *Assessment) decodeOp(assessor *assessor, payload []byte) (*shardState, entityReference) {
 	if a.op.DecodeAbridged(payload) != nil {
 		return nil, entityReference{}
 	}
-	state, target, err := s.resolveEntity(a.op.Collection, a.op.ID)
+	state, target, err := assessor.collectionSet.resolveEntity(a.op.Collection, a.op.ID)
 	if err != nil {
 		return nil, entityReference{}
 	}
@@ -105,14 +116,14 @@ func (a *Assessment) decodeOp(s *Store, payload []byte) (*shardState, entityRefe
 	return state, target
 }
 
-func (a *Assessment) sampleOp(s *Store, payload []byte) {
-	if state, target := a.decodeOp(s, payload); state != nil && (a.op.HasChange(operation.KindAdd) || a.op.HasChange(operation.KindRemove)) {
+func (a *Assessment) sampleOp(assessor *assessor, payload []byte) {
+	if state, target := a.decodeOp(assessor, payload); state != nil && (a.op.HasChange(operation.KindAdd) || a.op.HasChange(operation.KindRemove)) {
 		a.sampled = append(a.sampled, target)
 	}
 }
 
-func (a *Assessment) assessOp(s *Store, payload []byte) (impact Impact) {
-	state, target := a.decodeOp(s, payload)
+func (a *Assessment) assessOp(assessor *assessor, payload []byte) (impact Impact) {
+	state, target := a.decodeOp(assessor, payload)
 	if state == nil {
 		return impact
 	}
@@ -146,7 +157,7 @@ func (a *Assessment) assessOp(s *Store, payload []byte) (impact Impact) {
 	}
 	entity := crdt.ComputeSeededHash(target.key)
 	// A remove is stored until it is reclaimed, so removes have a limit too.
-	size := s.setSizes.getSizes(entity)
+	size := assessor.setSizes.getSizes(entity)
 	if size.storedBytes < maxStoredSetBytes && len(payload) <= maxSmallOpBytes && onlySetsWeights(&a.op) {
 		if adds && size.countedBytes > 0 {
 			a.sampled = append(a.sampled, target)
@@ -161,7 +172,7 @@ func (a *Assessment) assessOp(s *Store, payload []byte) (impact Impact) {
 		impact.ExceedsLimit = exceedsLimit && (adds || size.filters != nil)
 		impact.ExceedsStoredSize, a.sampled = !impact.ExceedsLimit, append(a.sampled, target)
 	} else if sets {
-		impact.ExceedsLimit = !a.reserveRegisters(&s.reservations, entity, sizes[:len(target.Fields)], isLarge || addedBytes < -maxSmallOpBytes)
+		impact.ExceedsLimit = !a.reserveRegisters(&assessor.reservations, entity, sizes[:len(target.Fields)], isLarge || addedBytes < -maxSmallOpBytes)
 	}
 	return impact
 }
@@ -245,12 +256,12 @@ func (a *Assessment) reserveRegisters(all *reservations, entity crdt.SeededHash,
 }
 
 // ReleaseAssessment ends the write that AssessOps began. It never blocks, and does nothing the second time.
-func (s *Store) ReleaseAssessment(assessment *Assessment) {
+func (a *assessor) ReleaseAssessment(assessment *Assessment) {
 	for _, target := range assessment.sampled {
-		s.setSizes.requestMeasurement(target)
+		a.setSizes.requestMeasurement(target)
 	}
 	for _, entity := range assessment.reserved {
-		s.reservations.releaseReference(entity)
+		a.reservations.releaseReference(entity)
 	}
 	*assessment = Assessment{Impacts: assessment.Impacts[:0], reserved: assessment.reserved[:0]}
 }
@@ -266,26 +277,26 @@ func (r *reservations) releaseReference(entity crdt.SeededHash) {
 
 // MeasureSpace returns the resident memory that new entities will reuse, the size of the store's files, and the part of that
 // which the saved indexes take.
-func (s *Store) MeasureSpace() (reusableBytes, diskBytes, savedIndexBytes int64) {
-	if s.beginCall() != nil {
+func (a *assessor) MeasureSpace() (reusableBytes, diskBytes, savedIndexBytes int64) {
+	if a.beginCall() != nil {
 		return 0, 0, 0
 	}
-	defer s.endCall()
-	for _, collectionIndex := range s.listIndexes() {
+	defer a.endCall()
+	for _, collectionIndex := range a.collectionSet.listIndexes() {
 		reusable, scratch := collectionIndex.MeasureSpace()
 		reusableBytes, diskBytes = reusableBytes+int64(reusable), diskBytes+int64(scratch)
 	}
-	savedIndexBytes = s.savedIndexes.measureDiskBytes()
-	return reusableBytes, diskBytes + savedIndexBytes + int64(s.database.Metrics().DiskSpaceUsage()), savedIndexBytes
+	savedIndexBytes = a.savedIndexes.measureDiskBytes()
+	return reusableBytes, diskBytes + savedIndexBytes + int64(a.tableStore.database.Metrics().DiskSpaceUsage()), savedIndexBytes
 }
 
 // EstimateSchemaGrowth returns about the memory that the indexes would add for the next version of a collection.
-func (s *Store) EstimateSchemaGrowth(next *schema.Collection) int64 {
-	if s.beginCall() != nil {
+func (a *assessor) EstimateSchemaGrowth(next *schema.Collection) int64 {
+	if a.beginCall() != nil {
 		return 0
 	}
-	defer s.endCall()
-	current, err := s.findCollection(next.ID)
+	defer a.endCall()
+	current, err := a.collectionSet.findCollection(next.ID)
 	if err != nil {
 		return int64(index.EstimateEmptyBytes(next))
 	}

@@ -20,6 +20,14 @@ const windowSize = 64
 // maxWindowBytes ends a window of large entries early.
 const maxWindowBytes = 64 << 10
 
+// A read of the disk under a shard's mutex would block every other call on that shard. So applier decodes log entries and packs
+// in windows, prefetches what they need, and only then merges them into the shards.
+type applier struct {
+	*storeState
+	collectionSet *collectionSet
+	checkpointer  *checkpointer
+}
+
 type decodedEntry struct {
 	op     operation.Op
 	target entityReference // target.index is nil if the entry has no op to apply.
@@ -43,16 +51,16 @@ var applyWindowPool = sync.Pool{New: func() any { return new(applyWindow) }}
 // those already applied are skipped. The caller must have passed their catalog version to
 // SetCatalog. Apply copies what it keeps. After an error, a prefix of entries has been applied.
 // It is quickest if the entries of each shard are adjacent.
-func (s *Store) Apply(entries []stream.Entry) error {
-	if err := s.beginCall(); err != nil {
+func (a *applier) Apply(entries []stream.Entry) error {
+	if err := a.beginCall(); err != nil {
 		return err
 	}
-	defer s.endCall()
-	if err := s.limitBufferedBytes(entryStallFactor); err != nil {
+	defer a.endCall()
+	if err := a.checkpointer.limitBufferedBytes(entryStallFactor); err != nil {
 		return err
 	}
-	if s.options.BeforeApply != nil {
-		s.options.BeforeApply(entries)
+	if a.options.BeforeApply != nil {
+		a.options.BeforeApply(entries)
 	}
 	window := applyWindowPool.Get().(*applyWindow)
 	defer applyWindowPool.Put(window)
@@ -61,7 +69,7 @@ func (s *Store) Apply(entries []stream.Entry) error {
 		for ; count < min(len(entries), windowSize) && sizeBytes < maxWindowBytes; count++ {
 			sizeBytes += len(entries[count].Payload)
 		}
-		if err := window.applyEntries(s, entries[:count]); err != nil {
+		if err := window.applyEntries(a, entries[:count]); err != nil {
 			return err
 		}
 		if sizeBytes >= maxWindowBytes {
@@ -72,26 +80,26 @@ func (s *Store) Apply(entries []stream.Entry) error {
 	return nil
 }
 
-func (w *applyWindow) applyEntries(s *Store, entries []stream.Entry) error {
+func (w *applyWindow) applyEntries(applier *applier, entries []stream.Entry) error {
 	decoded := w.decoded[:len(entries)]
 	for position := range entries {
 		prefetch.Slice(entries[position].Payload[:min(len(entries[position].Payload), typicalPayloadBytes)])
 	}
 	for position := range entries {
-		decoded[position].decodePayload(s, entries[position].Payload)
+		decoded[position].decodePayload(applier, entries[position].Payload)
 		w.lookups[position] = identity.Lookup{Shard: entries[position].Shard, Identity: decoded[position].op.Identity}
 	}
-	s.prefetchShards(w.lookups[:len(entries)], true)
-	w.prefetchEntities(s, decoded)
+	applier.prefetchShards(w.lookups[:len(entries)], true)
+	w.prefetchEntities(applier, decoded)
 	for len(entries) > 0 {
 		id, length := entries[0].Shard, 1
 		for length < len(entries) && entries[length].Shard == id {
 			length++
 		}
-		if err := s.checkShard(id); err != nil {
+		if err := applier.checkShard(id); err != nil {
 			return err
 		}
-		if err := w.applyRun(s.shards[id], entries[:length], decoded[:length]); err != nil {
+		if err := w.applyRun(applier.shards[id], entries[:length], decoded[:length]); err != nil {
 			return err
 		}
 		entries, decoded = entries[length:], decoded[length:]
@@ -99,7 +107,7 @@ func (w *applyWindow) applyEntries(s *Store, entries []stream.Entry) error {
 	return nil
 }
 
-func (d *decodedEntry) decodePayload(s *Store, payload []byte) {
+func (d *decodedEntry) decodePayload(applier *applier, payload []byte) {
 	d.target, d.err = (entityReference{}), nil
 	if len(payload) == 0 {
 		return
@@ -109,13 +117,13 @@ func (d *decodedEntry) decodePayload(s *Store, payload []byte) {
 	}
 	d.err = d.op.DecodeAbridged(payload)
 	if d.err == nil {
-		d.resolveTarget(s)
+		d.resolveTarget(applier)
 	}
 }
 
 // resolveTarget sets target from op, or else err. An op of a deleted collection has neither.
-func (d *decodedEntry) resolveTarget(s *Store) {
-	known := s.collections.Load()
+func (d *decodedEntry) resolveTarget(applier *applier) {
+	known := applier.collectionSet.collections.Load()
 	if known.deletions.IsDeletedSince(d.op.Collection, d.op.CatalogVersion) {
 		d.target, d.err = (entityReference{}), nil
 		return

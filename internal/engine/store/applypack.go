@@ -30,32 +30,32 @@ var packApplierPool concurrency.LargePool[packApplier]
 // ApplyPacks has the effect of Apply on the entries of one or more packs of one stream. It calls yield between
 // slices of at most about 100 µs. Checkpoints wait meanwhile, but reads and other writes do not.
 // An error in the content of a pack stops the store.
-func (s *Store) ApplyPacks(sources []pack.Pack, yield func()) error {
-	state, err := s.beginShardCall(sources[0].Shard)
+func (a *applier) ApplyPacks(sources []pack.Pack, yield func()) error {
+	state, err := a.beginShardCall(sources[0].Shard)
 	if err != nil {
 		return err
 	}
-	defer s.endCall()
-	s.postponeMaintenance(sources)
-	if err := s.limitBufferedBytes(packStallFactor); err != nil {
+	defer a.endCall()
+	a.postponeMaintenance(sources)
+	if err := a.checkpointer.limitBufferedBytes(packStallFactor); err != nil {
 		return err
 	}
-	if s.options.BeforeApplyPack != nil {
+	if a.options.BeforeApplyPack != nil {
 		for _, source := range sources {
-			s.options.BeforeApplyPack(source)
+			a.options.BeforeApplyPack(source)
 		}
 	}
-	s.packGate.RLock()
-	defer s.packGate.RUnlock()
+	a.checkpointer.packGate.RLock()
+	defer a.checkpointer.packGate.RUnlock()
 	state.packMutex.Lock()
 	defer state.packMutex.Unlock()
-	sources, err = crdt.SkipApplied(s.Applied(state.id), sources)
+	sources, err = crdt.SkipApplied(a.Applied(state.id), sources)
 	if len(sources) == 0 {
 		return err
 	}
 	applier := packApplierPool.Get()
 	defer packApplierPool.Put(applier)
-	if err := s.recordFailure(applier.applyPacks(state, sources, yield)); err != nil {
+	if err := a.recordFailure(applier.applyPacks(state, sources, yield)); err != nil {
 		return fmt.Errorf("apply %d packs after entry %d of stream %x of shard %d: %w", len(sources), sources[0].After, sources[0].Origin, state.id, err)
 	}
 	return nil
@@ -69,7 +69,7 @@ func (a *packApplier) applyPacks(state *shardState, sources []pack.Pack, yield f
 		yield()
 	}
 	for count, hasMore := 0, true; hasMore && err == nil; {
-		count, hasMore, err = a.decodeOps(state.store)
+		count, hasMore, err = a.decodeOps(&state.store.applier)
 		if err == nil {
 			err = a.applyOps(state, sources, count, hasMore)
 		}
@@ -97,20 +97,20 @@ func (a *packApplier) insertIdentities(state *shardState) (isDone bool, err erro
 }
 
 // decodeOps fills the window with the ops of one slice.
-func (a *packApplier) decodeOps(s *Store) (count int, hasMore bool, err error) {
+func (a *packApplier) decodeOps(applier *applier) (count int, hasMore bool, err error) {
 	for changeCount := 0; count < windowSize && changeCount < maxSliceChanges; count++ {
 		decoded := &a.decoded[count]
 		a.timestamps[count], hasMore, err = a.coalescer.NextOp(&decoded.op)
 		if !hasMore {
 			break
 		}
-		decoded.resolveTarget(s)
+		decoded.resolveTarget(applier)
 		if decoded.err != nil {
 			return 0, false, decoded.err
 		}
 		changeCount += len(decoded.op.Changes)
 	}
-	a.prefetchEntities(s, a.decoded[:count])
+	a.prefetchEntities(applier, a.decoded[:count])
 	return count, hasMore, err
 }
 

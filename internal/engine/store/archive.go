@@ -24,8 +24,8 @@ func computePrefixBounds(prefix []byte) *pebble.IterOptions {
 	return &pebble.IterOptions{LowerBound: prefix, UpperBound: end}
 }
 
-func (s *Store) hasRecords(bounds *pebble.IterOptions) (isFound bool, err error) {
-	err = s.scanRecords(s.database, bounds, func(_, _ []byte) error {
+func (t *tableStore) hasRecords(bounds *pebble.IterOptions) (isFound bool, err error) {
+	err = t.scanRecords(t.database, bounds, func(_, _ []byte) error {
 		isFound = true
 		return errStopScan
 	})
@@ -43,7 +43,7 @@ func (w *setWriter) archiveVersions(key []byte, operand crdt.Set) (remaining crd
 	if len(operand) < store.options.minArchivedBytes {
 		return operand, nil
 	}
-	_, id, field, err := store.collections.Load().parseSetSuffix(key[keyPrefixSize:])
+	_, id, field, err := store.collectionSet.collections.Load().parseSetSuffix(key[keyPrefixSize:])
 	if err != nil || id != 0 && field.Type.HasSetRecord() { // Field 0 also has the versions of the deleted mark.
 		return operand, err
 	}

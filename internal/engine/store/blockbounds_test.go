@@ -13,7 +13,7 @@ func TestShortScanReadsOnlyItsOwnBlocks(t *testing.T) {
 	assertion.RequireNoError(t, err)
 	defer s.Close()
 	formatKey := func(index byte) []byte { return keyspaceSet.appendKey(nil, 0, []byte{index}) }
-	tables := &tableWriter{store: s}
+	tables := &tableWriter{store: &s.tableStore}
 	for index := range byte(recordCount) {
 		tables.writeRecord(formatKey(index), make([]byte, valueSize), false)
 	}

@@ -2,13 +2,23 @@ package store
 
 import (
 	"fmt"
-	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/feeddb/feeddb/internal/engine/index"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
+
+// Every call needs the schema and the index of a collection, and a catalog may change at any time. So collectionSet
+// publishes both together as one immutable value, which calls read without a lock.
+type collectionSet struct {
+	*storeState
+
+	catalogMutex sync.Mutex // Serializes the writers of collections.
+	collections  atomic.Pointer[collections]
+}
 
 // collections is one immutable version of the catalog with the index of each collection.
 type collections struct {
@@ -37,8 +47,8 @@ func (c *collections) isDeleted(id schema.CollectionID) bool {
 }
 
 // listIndexes returns the indexes of the collections that are not deleted.
-func (s *Store) listIndexes() (indexes []*index.Index) {
-	known := s.collections.Load()
+func (c *collectionSet) listIndexes() (indexes []*index.Index) {
+	known := c.collections.Load()
 	for id, held := range known.indexes {
 		if !known.isDeleted(schema.CollectionID(id)) {
 			indexes = append(indexes, held)
@@ -53,8 +63,8 @@ type collection struct {
 	index *index.Index
 }
 
-func (s *Store) findCollection(id schema.CollectionID) (collection, error) {
-	return s.collections.Load().findCollection(id)
+func (c *collectionSet) findCollection(id schema.CollectionID) (collection, error) {
+	return c.collections.Load().findCollection(id)
 }
 
 func (c *collections) findCollection(id schema.CollectionID) (collection, error) {
@@ -80,45 +90,12 @@ func (c collection) checkField(id schema.FieldID) error {
 }
 
 // Catalog returns the newest catalog that the store knows.
-func (s *Store) Catalog() *schema.Catalog { return s.collections.Load().catalog }
-
-// SetCatalog makes catalog current, unless the store knows it or a newer one.
-func (s *Store) SetCatalog(catalog *schema.Catalog) {
-	if s.beginCall() == nil {
-		defer s.endCall()
-		_ = s.recordFailure(s.adoptCatalog(catalog)) // Every later call returns it.
-	}
-}
-
-func (s *Store) adoptCatalog(catalog *schema.Catalog) error {
-	s.catalogMutex.Lock()
-	defer s.catalogMutex.Unlock()
-	current := s.collections.Load()
-	if catalog == nil || catalog.Version <= current.catalog.Version {
-		return nil
-	}
-	// Metadata that a leader of version 0.1.0 has saved lacks OpFormat. Lowering it would leave the stored hashed sets behind their sets.
-	if catalog.OpFormat < current.catalog.OpFormat {
-		raised := *catalog
-		raised.OpFormat = current.catalog.OpFormat
-		catalog = &raised
-	}
-	if slices.ContainsFunc(catalog.ListCollections(), func(c *schema.Collection) bool { return c.ClearedVersion > s.clearedVersion.Load() }) {
-		// A collection has taken the id of one that may still have data.
-		waiting := *current
-		waiting.deletions = catalog
-		s.collections.Store(&waiting)
-		if err := s.dropDeletedCollections(); err != nil {
-			return err
-		}
-	}
-	return s.publishCatalog(current, catalog)
-}
+func (c *collectionSet) Catalog() *schema.Catalog { return c.collections.Load().catalog }
 
 // publishCatalog replaces current, and creates or updates the indexes. The caller holds catalogMutex.
-func (s *Store) publishCatalog(current *collections, catalog *schema.Catalog) error {
+func (c *collectionSet) publishCatalog(current *collections, catalog *schema.Catalog) error {
 	next := &collections{
-		catalog: catalog, deletions: catalog, hasher: shard.Hasher{Secret: catalog.Secret, ShardCount: s.options.ShardCount},
+		catalog: catalog, deletions: catalog, hasher: shard.Hasher{Secret: catalog.Secret, ShardCount: c.options.ShardCount},
 		definitions: make([]*schema.Collection, len(catalog.Collections)), indexes: make([]*index.Index, len(catalog.Collections)),
 	}
 	copy(next.definitions, current.definitions)
@@ -135,42 +112,42 @@ func (s *Store) publishCatalog(current *collections, catalog *schema.Catalog) er
 			}
 			continue
 		}
-		created, err := index.New(definition, s.buildIndexOptions(catalog))
+		created, err := index.New(definition, c.buildIndexOptions(catalog))
 		if err != nil {
 			return fmt.Errorf("create the index of collection %q: %w", definition.Name, err)
 		}
 		next.indexes[id] = created
 	}
-	s.collections.Store(next)
+	c.collections.Store(next)
 	targets := next.listWithRetention()
-	for position := 0; position < len(s.shards) && len(targets) > 0; position++ {
-		if err := s.shards[position].adoptRetentions(next, targets); err != nil {
+	for position := 0; position < len(c.shards) && len(targets) > 0; position++ {
+		if err := c.shards[position].adoptRetentions(next, targets); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Store) buildIndexOptions(catalog *schema.Catalog) index.Options {
+func (c *collectionSet) buildIndexOptions(catalog *schema.Catalog) index.Options {
 	return index.Options{
-		ShardCount: s.options.ShardCount, Secret: catalog.Secret, ScratchDirectory: s.selectScratchDirectory(),
-		MaxSegmentEntities: index.ComputeMaxSegmentEntities(s.options.MemoryLimitBytes), IsLookupOnly: s.options.IsPartial,
+		ShardCount: c.options.ShardCount, Secret: catalog.Secret, ScratchDirectory: c.selectScratchDirectory(),
+		MaxSegmentEntities: index.ComputeMaxSegmentEntities(c.options.MemoryLimitBytes), IsLookupOnly: c.options.IsPartial,
 	}
 }
 
 // FindIndex returns the index of a collection, or nil if the store does not know it. The caller must not write to it.
-func (s *Store) FindIndex(id schema.CollectionID) *index.Index {
-	target, _ := s.findCollection(id)
+func (c *collectionSet) FindIndex(id schema.CollectionID) *index.Index {
+	target, _ := c.findCollection(id)
 	return target.index
 }
 
 // Search appends the top hits of plan within scope to hits.
-func (s *Store) Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
-	if err := s.beginCall(); err != nil {
+func (c *collectionSet) Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
+	if err := c.beginCall(); err != nil {
 		return err
 	}
-	defer s.endCall()
-	target, err := s.findCollection(plan.Collection)
+	defer c.endCall()
+	target, err := c.findCollection(plan.Collection)
 	if err != nil {
 		return err
 	}
@@ -178,10 +155,10 @@ func (s *Store) Search(plan *query.Plan, scope *query.Scope, hits *query.Hits) e
 }
 
 // CountEntities returns the number of visible entities in all collections.
-func (s *Store) CountEntities() (count int) {
-	if s.beginCall() == nil {
-		defer s.endCall()
-		for _, collectionIndex := range s.listIndexes() {
+func (c *collectionSet) CountEntities() (count int) {
+	if c.beginCall() == nil {
+		defer c.endCall()
+		for _, collectionIndex := range c.listIndexes() {
 			count += collectionIndex.Len()
 		}
 	}
@@ -189,12 +166,12 @@ func (s *Store) CountEntities() (count int) {
 }
 
 // ListIndexedDefinitions returns the definitions of a collection's rank profiles that are completely indexed.
-func (s *Store) ListIndexedDefinitions(id schema.CollectionID) []schema.DefinitionID {
-	if s.beginCall() != nil {
+func (c *collectionSet) ListIndexedDefinitions(id schema.CollectionID) []schema.DefinitionID {
+	if c.beginCall() != nil {
 		return nil
 	}
-	defer s.endCall()
-	current, err := s.findCollection(id)
+	defer c.endCall()
+	current, err := c.findCollection(id)
 	if err != nil {
 		return nil
 	}

@@ -33,7 +33,7 @@ type changes struct {
 	purged         purgedKeys
 	// evictedKeys holds the entities that have left the indexes while an image was being written.
 	evictedKeys  [][]byte
-	countedBytes int64 // The part of Store.bufferedBytes that is due to these changes.
+	countedBytes int64 // The part of checkpointer.bufferedBytes that is due to these changes.
 }
 
 func (c *changes) sizeBytes() int64 {

@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/identity"
+	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"golang.org/x/sync/errgroup"
@@ -21,6 +24,21 @@ const (
 	entryStallFactor = 3
 	packStallFactor  = 1.5
 )
+
+// The write buffers must stay bounded, and the caller can truncate its log only up to what is saved. checkpointer freezes the
+// buffers of shards and ingests them, with their identities and version vectors, in one atomic step.
+type checkpointer struct {
+	*storeState
+	collectionSet *collectionSet
+	tableStore    *tableStore
+
+	checkpointMutex              sync.Mutex      // Serializes every change to database.
+	packGate                     sync.RWMutex    // Read-locked while a pack is applied, and locked while shards are frozen.
+	savedCatalog                 *schema.Catalog // Guarded by checkpointMutex.
+	bufferedBytes                atomic.Int64    // Of the active and frozen changes of all shards.
+	checkpointSignal, idleSignal chan struct{}
+	sweepSignal                  chan struct{}
+}
 
 // frozenChanges is what one checkpoint saves of one shard. Its changes are immutable.
 type frozenChanges struct {
@@ -35,25 +53,25 @@ type frozenChanges struct {
 // Checkpoint makes everything that has been applied durable, atomically with the identities and the
 // version vectors, and returns the saved vector of each shard that has one. It blocks a shard only
 // to exchange a pointer. After an error such as a full disk nothing is lost, and it can be retried.
-func (s *Store) Checkpoint() (map[shard.ID]stream.Vector, error) {
-	defer s.throttle.Suspend()()
-	return s.CheckpointThrottled(context.Background())
+func (c *checkpointer) Checkpoint() (map[shard.ID]stream.Vector, error) {
+	defer c.throttle.Suspend()()
+	return c.CheckpointThrottled(context.Background())
 }
 
 // CheckpointThrottled is Checkpoint with its CPU use limited until ctx ends.
-func (s *Store) CheckpointThrottled(ctx context.Context) (map[shard.ID]stream.Vector, error) {
-	defer context.AfterFunc(ctx, func() { s.throttle.SuspendFor(suspensionTime) })()
-	if err := s.beginCall(); err != nil {
+func (c *checkpointer) CheckpointThrottled(ctx context.Context) (map[shard.ID]stream.Vector, error) {
+	defer context.AfterFunc(ctx, func() { c.throttle.SuspendFor(suspensionTime) })()
+	if err := c.beginCall(); err != nil {
 		return nil, err
 	}
-	defer s.endCall()
-	s.checkpointMutex.Lock()
-	defer s.checkpointMutex.Unlock()
-	if err := s.checkpointShards(s.shards); err != nil {
+	defer c.endCall()
+	c.checkpointMutex.Lock()
+	defer c.checkpointMutex.Unlock()
+	if err := c.checkpointShards(c.shards); err != nil {
 		return nil, err
 	}
 	vectors := map[shard.ID]stream.Vector{}
-	for _, state := range s.shards {
+	for _, state := range c.shards {
 		if len(state.saved.applied) > 0 {
 			vectors[state.id] = slices.Clone(state.saved.applied)
 		}
@@ -62,85 +80,85 @@ func (s *Store) CheckpointThrottled(ctx context.Context) (map[shard.ID]stream.Ve
 }
 
 // limitBufferedBytes starts a checkpoint if the write buffer is full, and waits for one at stallFactor times that size.
-func (s *Store) limitBufferedBytes(stallFactor float64) error {
-	size, fullSize := s.bufferedBytes.Load(), s.getFullBufferSize()
+func (c *checkpointer) limitBufferedBytes(stallFactor float64) error {
+	size, fullSize := c.bufferedBytes.Load(), c.getFullBufferSize()
 	if size > fullSize+fullSize/4 {
-		s.throttle.SuspendFor(suspensionTime)
+		c.throttle.SuspendFor(suspensionTime)
 	}
-	switch stallSize := int64(stallFactor * float64(s.options.WriteBufferBytes)); {
+	switch stallSize := int64(stallFactor * float64(c.options.WriteBufferBytes)); {
 	case size > stallSize:
-		s.metrics.stallCount.Add(1)
+		c.metrics.stallCount.Add(1)
 		defer concurrency.LimitYields()()
-		return s.checkpointIfLarger(stallSize)
+		return c.checkpointIfLarger(stallSize)
 	case size > fullSize:
-		concurrency.TrySend(s.checkpointSignal)
+		concurrency.TrySend(c.checkpointSignal)
 	}
 	return nil
 }
 
 // getFullBufferSize falls to half during a merge. Packs bring a shard's changes together, so a larger buffer would
 // combine no more. It falls gradually, so that a heal does not start a checkpoint on every node at once.
-func (s *Store) getFullBufferSize() int64 {
-	return s.options.WriteBufferBytes - min(s.postponement.getMergedBytes(time.Now())/2, s.options.WriteBufferBytes/2)
+func (c *checkpointer) getFullBufferSize() int64 {
+	return c.options.WriteBufferBytes - min(c.postponement.getMergedBytes(time.Now())/2, c.options.WriteBufferBytes/2)
 }
 
 // getIdleBufferSize returns the size from which an idle store saves its write buffer.
-func (s *Store) getIdleBufferSize() int64 { return s.options.WriteBufferBytes / 32 }
+func (c *checkpointer) getIdleBufferSize() int64 { return c.options.WriteBufferBytes / 32 }
 
-func (s *Store) checkpointIfLarge() error { return s.checkpointIfLarger(s.getIdleBufferSize()) }
+func (c *checkpointer) checkpointIfLarge() error { return c.checkpointIfLarger(c.getIdleBufferSize()) }
 
-func (s *Store) checkpointIfFull() error { return s.checkpointIfLarger(s.getFullBufferSize()) }
+func (c *checkpointer) checkpointIfFull() error { return c.checkpointIfLarger(c.getFullBufferSize()) }
 
-func (s *Store) checkpointIfLarger(limitBytes int64) error {
-	s.checkpointMutex.Lock()
-	defer s.checkpointMutex.Unlock()
-	if s.bufferedBytes.Load() <= limitBytes {
+func (c *checkpointer) checkpointIfLarger(limitBytes int64) error {
+	c.checkpointMutex.Lock()
+	defer c.checkpointMutex.Unlock()
+	if c.bufferedBytes.Load() <= limitBytes {
 		return nil
 	}
-	return s.checkpointShards(s.shards)
+	return c.checkpointShards(c.shards)
 }
 
 // checkpointShards saves shards, which are sorted by id. The caller holds checkpointMutex.
-func (s *Store) checkpointShards(shards []*shardState) (err error) {
+func (c *checkpointer) checkpointShards(shards []*shardState) (err error) {
 	// What a failed checkpoint has frozen is older than the active changes, so it is saved first.
 	if slices.ContainsFunc(shards, func(state *shardState) bool { return state.frozen != nil }) {
-		err = s.saveChanges(shards)
+		err = c.saveChanges(shards)
 	}
 	if err == nil {
-		err = s.saveChanges(shards)
+		err = c.saveChanges(shards)
 	}
 	if err != nil {
 		return fmt.Errorf("checkpoint: %w", err)
 	}
-	if excess := s.database.Metrics().Levels[0].Sublevels - maxThrottledSublevels; excess > 0 {
-		s.throttle.SuspendFor(time.Duration(excess) * suspensionTime)
+	if excess := c.tableStore.database.Metrics().Levels[0].Sublevels - maxThrottledSublevels; excess > 0 {
+		c.throttle.SuspendFor(time.Duration(excess) * suspensionTime)
 	}
-	concurrency.TrySend(s.sweepSignal)
+	concurrency.TrySend(c.sweepSignal)
 	return nil
 }
 
-func (s *Store) saveChanges(shards []*shardState) error {
+func (c *checkpointer) saveChanges(shards []*shardState) error {
 	start := time.Now()
-	snapshot := s.database.NewSnapshot()
+	snapshot := c.tableStore.database.NewSnapshot()
 	defer snapshot.Close()
 	var frozen []*frozenChanges
-	s.packGate.Lock()
+	c.packGate.Lock()
 	for _, state := range shards {
 		if state.freezeChanges(snapshot) {
 			frozen = append(frozen, state.frozen)
 		}
 	}
-	s.packGate.Unlock()
+	c.packGate.Unlock()
 	if len(frozen) == 0 {
 		return nil
 	}
-	s.savedIndexes.writeDelta(frozen) // First, because it can give no values of an entity that has changed again.
-	err := s.writeCheckpoint(frozen)
+	c.savedIndexes.writeDelta(frozen) // First, because it can give no values of an entity that has changed again.
+	err := c.writeCheckpoint(frozen)
 	for _, saved := range frozen {
-		s.shards[saved.shard].finishCheckpoint(err == nil)
+		c.shards[saved.shard].finishCheckpoint(err == nil)
 	}
-	s.metrics.checkpointCount.Add(1)
-	s.metrics.checkpointNanoseconds.Add(uint64(time.Since(start)))
+	c.metrics.checkpointCount.Add(1)
+	c.metrics.checkpointNanoseconds.Add(uint64(time.Since(start)))
 	return err
 }
 
@@ -179,8 +197,8 @@ func (s *shardState) finishCheckpoint(isSaved bool) {
 	}
 }
 
-func (s *Store) writeCheckpoint(frozen []*frozenChanges) error {
-	metadataTables, entityTables, identityTables, sets := &tableWriter{store: s}, &tableWriter{store: s}, &tableWriter{store: s}, s.newSetWriter()
+func (c *checkpointer) writeCheckpoint(frozen []*frozenChanges) error {
+	metadataTables, entityTables, identityTables, sets := &tableWriter{store: c.tableStore}, &tableWriter{store: c.tableStore}, &tableWriter{store: c.tableStore}, c.tableStore.newSetWriter()
 	sections := []func(*frozenChanges) error{
 		func(f *frozenChanges) error { return f.writeMetadata(metadataTables) },
 		func(f *frozenChanges) error { return f.writeEntities(entityTables) },
@@ -192,7 +210,7 @@ func (s *Store) writeCheckpoint(frozen []*frozenChanges) error {
 		defer writer.removeTables()
 	}
 	var group errgroup.Group
-	if s.bufferedBytes.Load() <= s.options.WriteBufferBytes {
+	if c.bufferedBytes.Load() <= c.options.WriteBufferBytes {
 		group.SetLimit(1) // No writer is about to wait, so the other processors are left to queries.
 	}
 	for position, writeSection := range sections {
@@ -208,10 +226,10 @@ func (s *Store) writeCheckpoint(frozen []*frozenChanges) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if err := s.saveCatalog(); err != nil {
+	if err := c.saveCatalog(); err != nil {
 		return err
 	}
-	return s.ingestTables(writers...)
+	return c.tableStore.ingestTables(writers...)
 }
 
 func (f *frozenChanges) writeMetadata(writer *tableWriter) error {

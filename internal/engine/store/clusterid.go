@@ -12,8 +12,10 @@ import (
 // ReadClusterID returns the cluster id in the header of the store in directory, without changing the store.
 // It returns "" if there is no store or no readable header. Open reports the reason.
 func ReadClusterID(directory string) string {
-	s := &Store{options: Options{Directory: directory}}
+	s := &Store{storeState: storeState{options: Options{Directory: directory}}}
 	s.options.applyDefaults()
+	s.logger = s.options.Logger
+	s.connectParts()
 	path := s.joinPath("pebble")
 	if description, err := pebble.Peek(path, s.options.FS); err != nil || !description.Exists {
 		return ""
@@ -29,8 +31,8 @@ func ReadClusterID(directory string) string {
 	return saved.Catalog.ComputeClusterID()
 }
 
-func (s *Store) checkClusterID(source header) error {
-	own, received := cmp.Or(s.Catalog().ComputeClusterID(), s.options.Catalog.ComputeClusterID()), source.Catalog.ComputeClusterID()
+func (c *collectionSet) checkClusterID(source header) error {
+	own, received := cmp.Or(c.Catalog().ComputeClusterID(), c.options.Catalog.ComputeClusterID()), source.Catalog.ComputeClusterID()
 	if own != "" && received != "" && received != own {
 		return fmt.Errorf("the data belongs to cluster %s, but this node belongs to cluster %s", received, own)
 	}

@@ -12,20 +12,20 @@ import (
 
 // ReadCounters returns the applied increments of an entity, visible or not. At the same
 // instant it sets IsFound of those lookups that have an identity, which are of ops on that entity.
-func (s *Store) ReadCounters(collectionID schema.CollectionID, id []byte, lookups []identity.Lookup) (crdt.Counters, error) {
+func (r *entityReader) ReadCounters(collectionID schema.CollectionID, id []byte, lookups []identity.Lookup) (crdt.Counters, error) {
 	entity := &crdt.Entity{}
-	target, err := s.findCollection(collectionID)
-	if err != nil && s.collections.Load().deletions.IsDeletedSince(collectionID, 0) {
+	target, err := r.collectionSet.findCollection(collectionID)
+	if err != nil && r.collectionSet.collections.Load().deletions.IsDeletedSince(collectionID, 0) {
 		return entity.CollectCounters(time.Time{}), nil
 	}
 	if err != nil {
 		return crdt.Counters{}, err
 	}
-	state, err := s.beginShardCall(shard.ForEntity(id, len(s.shards)))
+	state, err := r.beginShardCall(shard.ForEntity(id, len(r.shards)))
 	if err != nil {
 		return crdt.Counters{}, err
 	}
-	defer s.endCall()
+	defer r.endCall()
 	key := crdt.AppendKey(nil, collectionID, id)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -41,7 +41,7 @@ func (s *Store) ReadCounters(collectionID schema.CollectionID, id []byte, lookup
 		entity, err = state.readOutline(key)
 	}
 	if err != nil {
-		return crdt.Counters{}, s.recordFailure(err)
+		return crdt.Counters{}, r.recordFailure(err)
 	}
 	return entity.CollectCounters(time.UnixMilli(state.horizon)), nil
 }
@@ -53,19 +53,19 @@ func HasIncrements(counter *crdt.Field) bool {
 
 // VisitCounters calls visit for each stored counter of an entity, visible or not.
 // visit runs under the shard's mutex. An entity that has never been written costs no disk read.
-func (s *Store) VisitCounters(collectionID schema.CollectionID, id []byte, visit func(*crdt.Field)) error {
-	target, err := s.findCollection(collectionID)
-	if err != nil && s.collections.Load().deletions.IsDeletedSince(collectionID, 0) {
+func (r *entityReader) VisitCounters(collectionID schema.CollectionID, id []byte, visit func(*crdt.Field)) error {
+	target, err := r.collectionSet.findCollection(collectionID)
+	if err != nil && r.collectionSet.collections.Load().deletions.IsDeletedSince(collectionID, 0) {
 		return nil // The router does not know of the deletion yet.
 	}
 	if err != nil {
 		return err
 	}
-	state, err := s.beginShardCall(shard.ForEntity(id, len(s.shards)))
+	state, err := r.beginShardCall(shard.ForEntity(id, len(r.shards)))
 	if err != nil {
 		return err
 	}
-	defer s.endCall()
+	defer r.endCall()
 	key := crdt.AppendKey(make([]byte, 0, 64), collectionID, id)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -74,7 +74,7 @@ func (s *Store) VisitCounters(collectionID schema.CollectionID, id []byte, visit
 	}
 	entity, err := state.readOutline(key)
 	if err != nil {
-		return s.recordFailure(err)
+		return r.recordFailure(err)
 	}
 	for index := range entity.Fields {
 		if field := &entity.Fields[index]; int(field.ID) < len(target.Fields) && target.Fields[field.ID].Type == schema.TypeCounter {

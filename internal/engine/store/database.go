@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/feeddb/feeddb/internal/base/codec"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/base/descriptors"
@@ -18,52 +18,52 @@ import (
 // maxOpenTables is Pebble's default.
 const maxOpenTables = 1000
 
+// The caller's log already makes writes durable, so Pebble's own log and memtable would write everything twice more.
+// tableStore therefore opens Pebble without them, and changes it only by ingesting sorted tables from the staging directory.
+type tableStore struct {
+	*storeState
+	collectionSet *collectionSet
+
+	database       *pebble.DB
+	databaseConfig *pebble.Options
+	compactions    *compactionScheduler
+	stagingCount   atomic.Uint64
+	manifestCount  atomic.Uint64 // Of those that Pebble has created since Open.
+}
+
 func newMalformedError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", codec.ErrMalformed, fmt.Sprintf(format, arguments...))
 }
 
-func (s *Store) joinPath(names ...string) string {
-	return s.options.FS.PathJoin(append([]string{s.options.Directory}, names...)...)
-}
-
-// selectScratchDirectory returns the directory for the indexes' temporary files. They need the real
-// file system, so with another one they use their default.
-func (s *Store) selectScratchDirectory() string {
-	if vfs.Root(s.options.FS) != vfs.Default {
-		return ""
-	}
-	return s.joinPath(stagingDirectory)
-}
-
-func (s *Store) newDatabaseConfig() *pebble.Options {
-	logger := pebbleLogger{s.options.Logger}
+func (t *tableStore) newDatabaseConfig() *pebble.Options {
+	logger := pebbleLogger{t.options.Logger}
 	config := &pebble.Options{
-		FS:                  fileSystem{s.options.FS, s},
+		FS:                  fileSystem{t.options.FS, t},
 		FormatMajorVersion:  pebble.FormatValueSeparation,
 		DisableWAL:          true,
 		MemTableSize:        256 << 10, // Nothing is written to it.
-		CacheSize:           s.options.BlockCacheBytes,
+		CacheSize:           t.options.BlockCacheBytes,
 		Merger:              &pebble.Merger{Name: "feeddb", Merge: newValueMerger},
 		Logger:              logger,
 		MaxManifestFileSize: 1, // See replaceManifest.
 		// Every checkpoint overlaps the whole base level, so each compaction out of L0 rewrites
 		// that level. This threshold lets four checkpoints share one rewrite.
 		L0CompactionThreshold:      8,
-		LBaseMaxBytes:              4 * s.options.WriteBufferBytes,
+		LBaseMaxBytes:              4 * t.options.WriteBufferBytes,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
 		EventListener: &pebble.EventListener{
 			// The default handler ends the process, which would then meet the same block after a restart.
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				_ = s.recordFailure(newMalformedError("%s: %v", info.Path, info.Details))
+				_ = t.recordFailure(newMalformedError("%s: %v", info.Path, info.Details))
 			},
-			ManifestCreated: s.removeEarlierManifests,
+			ManifestCreated: t.removeEarlierManifests,
 			BackgroundError: func(err error) { logger.Errorf("background error: %v", err) },
 		},
 	}
 	config.MaxOpenFiles = min(maxOpenTables, descriptors.CountAvailableForTables())
 	config.Experimental.ReadSamplingMultiplier = -1 // Reads trigger no compactions.
 	config.BlockPropertyCollectors = append(config.BlockPropertyCollectors, newFirstKeyCollector)
-	config.TargetFileSizes[0] = s.options.WriteBufferBytes / 4
+	config.TargetFileSizes[0] = t.options.WriteBufferBytes / 4
 	config.Levels[0] = pebble.LevelOptions{
 		BlockSize:      8 << 10,
 		IndexBlockSize: 64 << 10,
@@ -75,33 +75,33 @@ func (s *Store) newDatabaseConfig() *pebble.Options {
 	return config
 }
 
-func (s *Store) openDatabase() (err error) {
-	disk, directory := s.options.FS, s.joinPath("pebble")
+func (t *tableStore) openDatabase() (err error) {
+	disk, directory := t.options.FS, t.joinPath("pebble")
 	if err := durable.CreateDirectory(disk, directory); err != nil {
 		return err
 	}
-	s.databaseConfig, s.compactions = s.newDatabaseConfig(), newCompactionScheduler()
-	s.databaseConfig.Experimental.CompactionScheduler = s.compactions
-	s.databaseConfig.Lock, err = pebble.LockDirectory(directory, disk)
+	t.databaseConfig, t.compactions = t.newDatabaseConfig(), newCompactionScheduler()
+	t.databaseConfig.Experimental.CompactionScheduler = t.compactions
+	t.databaseConfig.Lock, err = pebble.LockDirectory(directory, disk)
 	if err != nil {
 		return fmt.Errorf("lock the directory: %w", err)
 	}
-	if err := s.openLockedDatabase(directory); err != nil {
-		return errors.Join(err, s.databaseConfig.Lock.Close())
+	if err := t.openLockedDatabase(directory); err != nil {
+		return errors.Join(err, t.databaseConfig.Lock.Close())
 	}
 	return nil
 }
 
-func (s *Store) openLockedDatabase(directory string) (err error) {
-	disk, staging := s.options.FS, s.joinPath(stagingDirectory)
+func (t *tableStore) openLockedDatabase(directory string) (err error) {
+	disk, staging := t.options.FS, t.joinPath(stagingDirectory)
 	if _, err := pebble.Peek(directory, disk); err != nil { // Refuses the format of a newer Pebble.
 		return err
 	}
-	if err := errors.Join(disk.RemoveAll(staging), disk.MkdirAll(staging, 0o700), s.checkFreeSpace(), s.removeOptionsFiles(directory)); err != nil {
+	if err := errors.Join(disk.RemoveAll(staging), disk.MkdirAll(staging, 0o700), t.checkFreeSpace(), t.removeOptionsFiles(directory)); err != nil {
 		return err
 	}
-	s.database, err = pebble.Open(directory, s.databaseConfig)
-	if err != nil && s.isDamaged(directory, err) {
+	t.database, err = pebble.Open(directory, t.databaseConfig)
+	if err != nil && t.isDamaged(directory, err) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
@@ -126,7 +126,7 @@ type recordVisitor func(key, value []byte) error
 var errStopScan = errors.New("stop the scan")
 
 // scanRecords calls visit for each record within bounds.
-func (s *Store) scanRecords(reader pebble.Reader, bounds *pebble.IterOptions, visit recordVisitor) error {
+func (s *storeState) scanRecords(reader pebble.Reader, bounds *pebble.IterOptions, visit recordVisitor) error {
 	iterator, err := reader.NewIter(bounds)
 	if err != nil {
 		return s.recordFailure(err)
@@ -135,7 +135,7 @@ func (s *Store) scanRecords(reader pebble.Reader, bounds *pebble.IterOptions, vi
 }
 
 // drainIterator is scanRecords for an open iterator, which it closes.
-func (s *Store) drainIterator(iterator *pebble.Iterator, visit recordVisitor) (err error) {
+func (s *storeState) drainIterator(iterator *pebble.Iterator, visit recordVisitor) (err error) {
 	var yielder recordYielder
 	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
 		value, valueErr := iterator.ValueAndErr()

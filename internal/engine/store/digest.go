@@ -14,13 +14,13 @@ var ErrBeforeHorizon = errors.New("the time is before the horizon")
 
 // Digest returns a hash of a shard's entities and of the set elements that are present at asOf.
 // Replicas that have applied the same entries have the same digest, whatever each has reclaimed.
-func (s *Store) Digest(id shard.ID, asOf time.Time) (digest [16]byte, err error) {
-	state, err := s.beginShardCall(id)
+func (r *entityReader) Digest(id shard.ID, asOf time.Time) (digest [16]byte, err error) {
+	state, err := r.beginShardCall(id)
 	if err != nil {
 		return digest, err
 	}
-	defer s.endCall()
-	if err := s.dropDeletedCollections(); err != nil {
+	defer r.endCall()
+	if err := r.catalogUpdater.dropDeletedCollections(); err != nil {
 		return digest, err
 	}
 	cache := &state.setDigest
@@ -67,4 +67,4 @@ func newDigestVisitor(known *collections, digester *crdt.SetDigester) func(suffi
 }
 
 // GetTime returns the time by which the store expires set elements.
-func (s *Store) GetTime() time.Time { return s.options.Now() }
+func (s *storeState) GetTime() time.Time { return s.options.Now() }

@@ -23,36 +23,36 @@ func (k keyspace) computeCollectionBounds(id shard.ID, collection schema.Collect
 	return &pebble.IterOptions{LowerBound: append(prefix, 0), UpperBound: append(prefix, 0xff, 0xff)}
 }
 
-func (s *Store) hasPendingDrop() bool {
-	return s.collections.Load().deletions.FindLastDeletion() > s.clearedVersion.Load()
+func (u *catalogUpdater) hasPendingDrop() bool {
+	return u.collectionSet.collections.Load().deletions.FindLastDeletion() > u.clearedVersion.Load()
 }
 
 // dropDeletedCollections returns once no shard has data of a collection that was deleted before the call.
-func (s *Store) dropDeletedCollections() error {
-	if !s.hasPendingDrop() {
+func (u *catalogUpdater) dropDeletedCollections() error {
+	if !u.hasPendingDrop() {
 		return nil
 	}
-	s.checkpointMutex.Lock()
-	defer s.checkpointMutex.Unlock()
-	return s.finishPendingDrop()
+	u.checkpointer.checkpointMutex.Lock()
+	defer u.checkpointer.checkpointMutex.Unlock()
+	return u.finishPendingDrop()
 }
 
 // finishPendingDrop is dropDeletedCollections for a caller that holds checkpointMutex.
-func (s *Store) finishPendingDrop() error {
-	if !s.hasPendingDrop() {
+func (u *catalogUpdater) finishPendingDrop() error {
+	if !u.hasPendingDrop() {
 		return nil
 	}
-	known := s.collections.Load()
-	s.savedIndexes.discardOrWarn("a collection was deleted")
-	for _, retired := range s.retireIndexes(known) {
+	known := u.collectionSet.collections.Load()
+	u.savedIndexes.discardOrWarn("a collection was deleted")
+	for _, retired := range u.retireIndexes(known) {
 		if err := retired.Close(); err != nil {
 			return err
 		}
 	}
-	if err := s.checkpointShards(s.shards); err != nil { // The write buffers then have no record to drop.
+	if err := u.checkpointer.checkpointShards(u.shards); err != nil { // The write buffers then have no record to drop.
 		return err
 	}
-	for _, state := range s.shards {
+	for _, state := range u.shards {
 		dropped, err := state.dropStoredRecords(known.deletions, state.saved, func(key []byte) {
 			state.mutex.Lock()
 			defer state.mutex.Unlock()
@@ -65,13 +65,13 @@ func (s *Store) finishPendingDrop() error {
 		state.adoptDrop(known, dropped)
 		state.mutex.Unlock()
 	}
-	s.clearedVersion.Store(known.deletions.FindLastDeletion())
+	u.clearedVersion.Store(known.deletions.FindLastDeletion())
 	return nil
 }
 
 // retireIndexes ends the use of the indexes of deleted collections by the calls that have already resolved them.
-func (s *Store) retireIndexes(known *collections) (retired []*index.Index) {
-	for _, state := range s.shards {
+func (u *catalogUpdater) retireIndexes(known *collections) (retired []*index.Index) {
+	for _, state := range u.shards {
 		state.mutex.Lock()
 		defer state.mutex.Unlock()
 		maps.DeleteFunc(state.outlines, func(_ crdt.SeededHash, held *outline) bool { return known.isDeleted(held.collection) })
@@ -158,7 +158,7 @@ func (s *shardState) dropStoredRecords(catalog *schema.Catalog, saved metadata, 
 }
 
 func (s *shardState) ingestDrop(saved metadata, droppedIDs []schema.CollectionID) error {
-	tables := &tableWriter{store: s.store}
+	tables := &tableWriter{store: &s.store.tableStore}
 	defer tables.removeTables()
 	tables.writeRecord(keyspaceMetadata.appendKey(nil, s.id, nil), saved.appendTo(nil), true)
 	_ = tables.finishTable() // ingestTables returns the error.

@@ -13,21 +13,29 @@ import (
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
+// An entity's state is spread over the indexes, the write buffer and Pebble. entityReader combines those for the reads
+// of entities, counters, viewers' lists, exports and digests.
+type entityReader struct {
+	*storeState
+	collectionSet  *collectionSet
+	catalogUpdater *catalogUpdater
+}
+
 // AppendEntity appends the fields of an entity as a JSON object, and then query.DeletedMember if it is deleted. Sets are sorted arrays.
 // Counters, sets and weights are always present; a register is absent until it is set and after a null.
 // While it reads long sets it calls yield, if that is not nil, and returns the first error of that.
-func (s *Store) AppendEntity(buffer []byte, read *query.EntityRead, yield func() error) (fieldsJSON []byte, found bool, err error) {
-	if err := s.beginCall(); err != nil {
+func (r *entityReader) AppendEntity(buffer []byte, read *query.EntityRead, yield func() error) (fieldsJSON []byte, found bool, err error) {
+	if err := r.beginCall(); err != nil {
 		return buffer, false, err
 	}
-	defer s.endCall()
-	state, target, err := s.resolveEntity(read.Collection, read.ID)
+	defer r.endCall()
+	state, target, err := r.collectionSet.resolveEntity(read.Collection, read.ID)
 	if err != nil {
 		return buffer, false, err
 	}
 	setFields := slices.DeleteFunc(target.listSetFields(), func(id schema.FieldID) bool { return !read.HasField(id) })
 	if len(setFields) > 0 {
-		endRead, err := s.setSizes.beginRead(crdt.ComputeSeededHash(target.key))
+		endRead, err := r.setSizes.beginRead(crdt.ComputeSeededHash(target.key))
 		if err != nil {
 			return buffer, false, err
 		}
@@ -36,13 +44,13 @@ func (s *Store) AppendEntity(buffer []byte, read *query.EntityRead, yield func()
 	object := jsonObject{text: append(buffer, '{'), yield: yield}
 	scan, found, err := state.appendScalarFields(&object, &target, read, setFields)
 	if err == nil && scan != nil {
-		err = appendSetFields(&object, &target, scan, s.options.Now().UnixMilli())
+		err = appendSetFields(&object, &target, scan, r.options.Now().UnixMilli())
 	}
 	if object.yieldErr != nil {
 		return buffer, false, object.yieldErr
 	}
 	if err != nil || !found {
-		return buffer, false, s.recordFailure(err)
+		return buffer, false, r.recordFailure(err)
 	}
 	return append(append(object.text, '}'), object.suffix...), true, nil
 }

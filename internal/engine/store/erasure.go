@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,9 +12,6 @@ import (
 	"github.com/feeddb/feeddb/internal/base/offheap"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
-
-// A purge, a dropped shard and an installed snapshot only shadow the stored records. An erasure rewrites
-// the tables that hold them. journal/erasure.md explains the schedule.
 
 const (
 	// The pause after an erasure is erasurePauseFactor times its duration, within these bounds.
@@ -28,14 +24,18 @@ const (
 	snapshotPollInterval = 100 * time.Millisecond
 )
 
-// erasureState is the part of a Store that erasures use.
-type erasureState struct {
-	mutex sync.Mutex // Held during an erasure, which has taken the keys of the purges that it will mark as erased.
-	// snapshots tracks the calls of WriteSnapshot, for which a compaction keeps shadowed records.
-	snapshots offheap.Epochs
-	// generationSum is the sum of the shards' generations at the last erasure.
-	generationSum uint64
-	manifestCount atomic.Uint64 // Of those that Pebble has created since Open.
+// A purge, a dropped shard and an installed snapshot only shadow the stored records. eraser rewrites
+// the tables that hold them. journal/erasure.md explains the schedule.
+type eraser struct {
+	*storeState
+	tableStore   *tableStore
+	checkpointer *checkpointer
+
+	erasureMutex sync.Mutex // Held during an erasure, which has taken the keys of the purges that it will mark as erased.
+	// snapshotEpochs tracks the calls of WriteSnapshot, for which a compaction keeps shadowed records.
+	snapshotEpochs offheap.Epochs
+	// erasedGenerationSum is the sum of the shards' generations at the last erasure.
+	erasedGenerationSum uint64
 }
 
 // erasurePass is the erasure of one shard.
@@ -48,34 +48,34 @@ func listContentKeyspaces() []keyspace {
 	return slices.DeleteFunc(listStoredKeyspaces(), func(space keyspace) bool { return space == keyspaceMetadata || space == keyspaceIdentity })
 }
 
-func (s *Store) runErasures() {
-	for pause := minErasurePause; concurrency.Sleep(s.backgroundContext, pause); {
+func (e *eraser) runErasures() {
+	for pause := minErasurePause; concurrency.Sleep(e.backgroundContext, pause); {
 		start := time.Now()
-		if err := s.eraseShadowedRecords(); err != nil && s.Err() == nil {
-			s.options.Logger.Error("store task failed", "task", "erasure", "error", err)
+		if err := e.eraseShadowedRecords(); err != nil && e.Err() == nil {
+			e.options.Logger.Error("store task failed", "task", "erasure", "error", err)
 		}
 		pause = min(max(erasurePauseFactor*time.Since(start), minErasurePause), maxErasurePause)
 	}
 }
 
 // eraseShadowedRecords removes from the disk what the saved purges and the replaced shards have shadowed.
-func (s *Store) eraseShadowedRecords() error {
-	s.erasure.mutex.Lock()
-	defer s.erasure.mutex.Unlock()
+func (e *eraser) eraseShadowedRecords() error {
+	e.erasureMutex.Lock()
+	defer e.erasureMutex.Unlock()
 	var passes []erasurePass
 	var generationSum uint64
-	s.checkpointMutex.Lock()
-	for _, state := range s.shards {
+	e.checkpointer.checkpointMutex.Lock()
+	for _, state := range e.shards {
 		passes, generationSum = append(passes, erasurePass{state.newSweep(), state.unerased}), generationSum+state.generation
 		state.unerased = purgedKeys{}
 	}
-	isAnyReplaced := generationSum != s.erasure.generationSum
-	s.checkpointMutex.Unlock()
+	isAnyReplaced := generationSum != e.erasedGenerationSum
+	e.checkpointer.checkpointMutex.Unlock()
 
 	var replaced shard.Set
 	var err error
 	if isAnyReplaced {
-		replaced, err = s.findRangeDeletions()
+		replaced, err = e.findRangeDeletions()
 	}
 	var due []erasurePass
 	for _, pass := range passes {
@@ -85,12 +85,12 @@ func (s *Store) eraseShadowedRecords() error {
 		}
 	}
 	if err == nil {
-		err = s.eraseShards(due)
+		err = e.eraseShards(due)
 	}
-	s.checkpointMutex.Lock()
-	defer s.checkpointMutex.Unlock()
+	e.checkpointer.checkpointMutex.Lock()
+	defer e.checkpointer.checkpointMutex.Unlock()
 	if err == nil {
-		s.erasure.generationSum = generationSum
+		e.erasedGenerationSum = generationSum
 		return nil
 	}
 	for _, pass := range due {
@@ -100,14 +100,14 @@ func (s *Store) eraseShadowedRecords() error {
 }
 
 // findRangeDeletions returns the shards whose content a range deletion may shadow, also one from before a restart.
-func (s *Store) findRangeDeletions() (found shard.Set, _ error) {
-	levels, err := s.database.SSTables(pebble.WithProperties())
+func (e *eraser) findRangeDeletions() (found shard.Set, _ error) {
+	levels, err := e.tableStore.database.SSTables(pebble.WithProperties())
 	for _, table := range slices.Concat(levels...) {
 		if table.Properties.NumRangeDeletions == 0 {
 			continue
 		}
 		for _, space := range listContentKeyspaces() {
-			for _, state := range s.shards {
+			for _, state := range e.shards {
 				bounds := space.computeBounds(state.id)
 				if bytes.Compare(table.Smallest.UserKey, bounds.UpperBound) < 0 && bytes.Compare(bounds.LowerBound, table.Largest.UserKey) < 0 {
 					found.Add(state.id)
@@ -119,30 +119,30 @@ func (s *Store) findRangeDeletions() (found shard.Set, _ error) {
 }
 
 // eraseShards rewrites the shards of passes, which are sorted by id.
-func (s *Store) eraseShards(passes []erasurePass) error {
+func (e *eraser) eraseShards(passes []erasurePass) error {
 	if len(passes) == 0 {
 		return nil
 	}
-	for epoch := s.erasure.snapshots.Current(); !s.erasure.snapshots.HasDrained(epoch); {
-		if !concurrency.Sleep(s.backgroundContext, snapshotPollInterval) {
+	for epoch := e.snapshotEpochs.Current(); !e.snapshotEpochs.HasDrained(epoch); {
+		if !concurrency.Sleep(e.backgroundContext, snapshotPollInterval) {
 			return ErrClosed
 		}
 	}
 	for _, space := range listContentKeyspaces() {
 		for rest := passes; len(rest) > 0; {
 			var spans []keySpan
-			spans, rest = s.cutErasureBatch(space, rest)
+			spans, rest = e.cutErasureBatch(space, rest)
 			for _, span := range spans {
-				if err := s.rewriteTables(span); err != nil {
+				if err := e.rewriteTables(span); err != nil {
 					return err
 				}
 			}
 		}
 	}
-	if err := s.replaceManifest(); err != nil {
+	if err := e.replaceManifest(); err != nil {
 		return err
 	}
-	if err := s.savedIndexes.erasePurges(passes); err != nil {
+	if err := e.savedIndexes.erasePurges(passes); err != nil {
 		return err
 	}
 	for _, pass := range passes {
@@ -153,21 +153,21 @@ func (s *Store) eraseShards(passes []erasurePass) error {
 
 // cutErasureBatch returns the spans to compact for the first of passes, and the other passes.
 // Small shards share tables, so one span covers several. Of a large one it covers only what is purged.
-func (s *Store) cutErasureBatch(space keyspace, passes []erasurePass) (spans []keySpan, rest []erasurePass) {
+func (e *eraser) cutErasureBatch(space keyspace, passes []erasurePass) (spans []keySpan, rest []erasurePass) {
 	first, count := passes[0].shard.id, 0
-	for count < len(passes) && s.estimateSpanBytes(space.computeShardSpan(first, passes[count].shard.id)) <= s.options.keyErasureBytes/batchesPerKeyErasure {
+	for count < len(passes) && e.tableStore.estimateSpanBytes(space.computeShardSpan(first, passes[count].shard.id)) <= e.options.keyErasureBytes/batchesPerKeyErasure {
 		count++
 	}
 	if count == 0 {
-		return s.listPurgedSpans(space, first, passes[0].purged), passes[1:]
+		return e.listPurgedSpans(space, first, passes[0].purged), passes[1:]
 	}
 	return []keySpan{space.computeShardSpan(first, passes[count-1].shard.id)}, passes[count:]
 }
 
 // listProbeKeys returns ascending keys that no record has: the ends of span, and one in each table of the last level between them.
-func (s *Store) listProbeKeys(span keySpan) ([][]byte, error) {
+func (e *eraser) listProbeKeys(span keySpan) ([][]byte, error) {
 	const impossibleSuffixBytes = 4 * api.MaxIDBytes
-	levels, err := s.database.SSTables()
+	levels, err := e.tableStore.database.SSTables()
 	if err != nil {
 		return nil, err
 	}
@@ -183,21 +183,21 @@ func (s *Store) listProbeKeys(span keySpan) ([][]byte, error) {
 
 // rewriteTables compacts a span. Pebble rewrites a table of its last level only if another overlaps it, so this first adds
 // deletions of listProbeKeys. The ends alone would not do: a compaction into a middle level puts them in separate tables.
-func (s *Store) rewriteTables(span keySpan) error {
-	keys, err := s.listProbeKeys(span)
+func (e *eraser) rewriteTables(span keySpan) error {
+	keys, err := e.listProbeKeys(span)
 	if err != nil {
 		return err
 	}
-	tables := &tableWriter{store: s}
+	tables := &tableWriter{store: e.tableStore}
 	defer tables.removeTables()
 	for _, key := range keys {
 		tables.writeRecord(key, nil, true)
 	}
-	s.checkpointMutex.Lock()
-	err = s.ingestTables(tables)
-	s.checkpointMutex.Unlock()
+	e.checkpointer.checkpointMutex.Lock()
+	err = e.tableStore.ingestTables(tables)
+	e.checkpointer.checkpointMutex.Unlock()
 	if err != nil {
 		return err
 	}
-	return s.database.Compact(s.backgroundContext, span.first, span.last, false)
+	return e.tableStore.database.Compact(e.backgroundContext, span.first, span.last, false)
 }

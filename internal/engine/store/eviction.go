@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
@@ -12,9 +13,6 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/model/shard"
 )
-
-// Reads hide expired entities by their own cutoff. Eviction only moves them out of the indexes, and so out of the
-// routers' top tiers, where they would take memory and search time until they are freed. It changes no stored entity.
 
 const (
 	// evictionDelay exceeds the difference between the corrected clock of a node and that of any router.
@@ -27,6 +25,16 @@ const (
 	maxExpirySlice = 20 * time.Millisecond
 )
 
+// Reads hide expired entities by their own cutoff. evictor only moves them out of the indexes, and so out of the
+// routers' top tiers, where they would take memory and search time until they are freed. It changes no stored entity.
+type evictor struct {
+	*storeState
+	collectionSet *collectionSet
+
+	highestEvictedAsOf atomic.Int64 // At least the evictedAsOf of every shard. It falls only once the indexes are complete again.
+	nextEviction       time.Time    // Only evictIfDue uses it.
+}
+
 // expiryYielder lets queries run first, but takes a fifth of the time on a saturated machine, since expiry must keep up with the uploads.
 type expiryYielder struct{ nextYield time.Time }
 
@@ -38,79 +46,79 @@ func (y *expiryYielder) yieldIfDue() {
 }
 
 // evictIfDue waits until the other nodes have confirmed the clock, since one that is ahead would evict visible entities.
-func (s *Store) evictIfDue() error {
-	safeTime, isConfirmed := s.getSafeTime()
+func (e *evictor) evictIfDue() error {
+	safeTime, isConfirmed := e.getSafeTime()
 	if !isConfirmed {
 		return nil
 	}
-	if err := s.lowerEvictionTimes(safeTime); err != nil {
-		return s.recordFailure(err)
+	if err := e.lowerEvictionTimes(safeTime); err != nil {
+		return e.recordFailure(err)
 	}
-	if !time.Now().Before(s.nextEviction) {
-		scanTime := s.evictExpiredEntities(safeTime.Add(-evictionDelay))
-		s.nextEviction = time.Now().Add(min(evictionPauseFactor*scanTime, maxEvictionPause))
+	if !time.Now().Before(e.nextEviction) {
+		scanTime := e.evictExpiredEntities(safeTime.Add(-evictionDelay))
+		e.nextEviction = time.Now().Add(min(evictionPauseFactor*scanTime, maxEvictionPause))
 	}
 	return nil
 }
 
-func (s *Store) getSafeTime() (safeTime time.Time, isConfirmed bool) {
-	if s.options.GetSafeTime == nil {
+func (e *evictor) getSafeTime() (safeTime time.Time, isConfirmed bool) {
+	if e.options.GetSafeTime == nil {
 		return time.Time{}, false
 	}
-	return s.options.GetSafeTime()
+	return e.options.GetSafeTime()
 }
 
 // HasEarlyEvictions reports whether the indexes may lack entities that have not expired at now, because a clock was ahead.
-func (s *Store) HasEarlyEvictions(now time.Time) bool {
-	return s.highestEvictedAsOf.Load() > now.UnixMilli()
+func (e *evictor) HasEarlyEvictions(now time.Time) bool {
+	return e.highestEvictedAsOf.Load() > now.UnixMilli()
 }
 
-func (s *Store) recordEvictionTime(unixMillis int64) {
-	for highest := s.highestEvictedAsOf.Load(); highest < unixMillis && !s.highestEvictedAsOf.CompareAndSwap(highest, unixMillis); {
-		highest = s.highestEvictedAsOf.Load()
+func (e *evictor) recordEvictionTime(unixMillis int64) {
+	for highest := e.highestEvictedAsOf.Load(); highest < unixMillis && !e.highestEvictedAsOf.CompareAndSwap(highest, unixMillis); {
+		highest = e.highestEvictedAsOf.Load()
 	}
 }
 
 // admitEvictionTime returns the evictedAsOf with which to load a shard that has saved unixMillis.
-func (s *Store) admitEvictionTime(unixMillis int64) int64 {
-	if safeTime, isConfirmed := s.getSafeTime(); isConfirmed && unixMillis > safeTime.UnixMilli() {
+func (e *evictor) admitEvictionTime(unixMillis int64) int64 {
+	if safeTime, isConfirmed := e.getSafeTime(); isConfirmed && unixMillis > safeTime.UnixMilli() {
 		unixMillis = safeTime.Add(-evictionDelay).UnixMilli()
 	}
-	s.recordEvictionTime(unixMillis)
+	e.recordEvictionTime(unixMillis)
 	return unixMillis
 }
 
 // lowerEvictionTimes indexes again what a clock that was ahead of safeTime has evicted, here or at the source of a snapshot.
-func (s *Store) lowerEvictionTimes(safeTime time.Time) error {
-	if !s.HasEarlyEvictions(safeTime) {
+func (e *evictor) lowerEvictionTimes(safeTime time.Time) error {
+	if !e.HasEarlyEvictions(safeTime) {
 		return nil
 	}
-	highest, lowered := s.highestEvictedAsOf.Load(), safeTime.Add(-evictionDelay).UnixMilli()
-	s.catalogMutex.Lock()
-	defer s.catalogMutex.Unlock()
-	known := s.collections.Load()
-	for _, state := range s.shards {
+	highest, lowered := e.highestEvictedAsOf.Load(), safeTime.Add(-evictionDelay).UnixMilli()
+	e.collectionSet.catalogMutex.Lock()
+	defer e.collectionSet.catalogMutex.Unlock()
+	known := e.collectionSet.collections.Load()
+	for _, state := range e.shards {
 		if err := state.reviseEvictions(known, known.listWithRetention(), lowered); err != nil {
 			return err
 		}
 	}
-	s.highestEvictedAsOf.CompareAndSwap(highest, lowered)
+	e.highestEvictedAsOf.CompareAndSwap(highest, lowered)
 	return nil
 }
 
-func (s *Store) evictExpiredEntities(asOf time.Time) (scanTime time.Duration) {
+func (e *evictor) evictExpiredEntities(asOf time.Time) (scanTime time.Duration) {
 	asOf = asOf.Truncate(time.Millisecond)
 	var ids [][]byte
 	var yielder expiryYielder
-	for _, target := range s.collections.Load().listWithRetention() {
+	for _, target := range e.collectionSet.collections.Load().listWithRetention() {
 		cutoff := target.Retention.ComputeCutoff(asOf)
-		for next, isDone := entity.Slot(0), false; !isDone; isDone = next == 0 || s.Err() != nil {
+		for next, isDone := entity.Slot(0), false; !isDone; isDone = next == 0 || e.Err() != nil {
 			start := time.Now()
 			ids, next = target.index.AppendExpiredIDs(ids[:0], target.Retention, cutoff, next)
 			scanTime += time.Since(start)
 			yielder.yieldIfDue()
 			for _, id := range ids {
-				s.shards[shard.ForEntity(id, len(s.shards))].evictEntity(target, id, asOf)
+				e.shards[shard.ForEntity(id, len(e.shards))].evictEntity(target, id, asOf)
 				yielder.yieldIfDue()
 			}
 		}

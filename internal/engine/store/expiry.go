@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/engine/crdt"
@@ -18,6 +20,17 @@ const (
 	maxHeldClearingBytes = 8 << 20
 )
 
+// An evicted entity still takes disk space, and all replicas must agree on its removal. So expirer has a Clearer log
+// the ops that clear it, and drops its record once it is completely cleared.
+type expirer struct {
+	*storeState
+	collectionSet *collectionSet
+	checkpointer  *checkpointer
+
+	clearer     atomic.Pointer[Clearer]
+	expiryMutex sync.Mutex // Serializes the passes that free expired entities. It precedes every other lock.
+}
+
 // Clearer logs the ops that clear expired entities.
 type Clearer interface {
 	// GetClearingRole reports whether this replica is the one that clears a shard, and whether it may do so now.
@@ -29,9 +42,9 @@ type Clearer interface {
 }
 
 // SetClearer enables the clearing of expired entities. Without it, the store only drops those that another replica has cleared.
-func (s *Store) SetClearer(clearer Clearer) { s.clearer.Store(&clearer) }
+func (e *expirer) SetClearer(clearer Clearer) { e.clearer.Store(&clearer) }
 
-// expiryState is what a shard keeps from one expiryPass to the next. Store.expiryMutex guards it.
+// expiryState is what a shard keeps from one expiryPass to the next. expirer.expiryMutex guards it.
 type expiryState struct {
 	horizon int64 // Of the last complete pass, in Unix milliseconds.
 	ages    crdt.IncrementAges
@@ -51,16 +64,16 @@ type expiryPass struct {
 }
 
 // freeExpiredEntities runs the passes that are due. It then saves their result, which no write may follow.
-func (s *Store) freeExpiredEntities() error {
-	if len(s.collections.Load().listWithRetention()) == 0 {
+func (e *expirer) freeExpiredEntities() error {
+	if len(e.collectionSet.collections.Load().listWithRetention()) == 0 {
 		return nil
 	}
-	s.expiryMutex.Lock()
-	defer s.expiryMutex.Unlock()
-	freedCount := s.metrics.freedEntityCount.Load()
+	e.expiryMutex.Lock()
+	defer e.expiryMutex.Unlock()
+	freedCount := e.metrics.freedEntityCount.Load()
 	var held heldClearings
 	var passes []*expiryPass
-	for _, state := range s.shards {
+	for _, state := range e.shards {
 		if pass, err := state.runExpiryPass(&held); err != nil {
 			return fmt.Errorf("free the expired entities of shard %d: %w", state.id, err)
 		} else if pass != nil {
@@ -68,15 +81,15 @@ func (s *Store) freeExpiredEntities() error {
 		}
 	}
 	if err := held.releaseClearings(); err != nil {
-		return s.recordFailure(err)
+		return e.recordFailure(err)
 	}
 	for _, pass := range passes {
 		pass.finishPass()
 	}
-	if s.metrics.freedEntityCount.Load() == freedCount {
+	if e.metrics.freedEntityCount.Load() == freedCount {
 		return nil
 	}
-	_, err := s.CheckpointThrottled(s.backgroundContext)
+	_, err := e.checkpointer.CheckpointThrottled(e.backgroundContext)
 	return err
 }
 

@@ -37,13 +37,13 @@ var (
 
 // AppendExportPage appends about pageBytes of JSON Lines with the visible entities of one shard that follow start, and
 // returns the position of the next page. Each entity is read at one instant, unless its sets span pages.
-func (s *Store) AppendExportPage(buffer []byte, collectionID schema.CollectionID, start query.ExportPosition, pageBytes int) (lines []byte, next query.ExportPosition, err error) {
-	state, err := s.beginShardCall(start.Shard)
+func (r *entityReader) AppendExportPage(buffer []byte, collectionID schema.CollectionID, start query.ExportPosition, pageBytes int) (lines []byte, next query.ExportPosition, err error) {
+	state, err := r.beginShardCall(start.Shard)
 	if err != nil {
 		return buffer, start, err
 	}
-	defer s.endCall()
-	target, err := s.findCollection(collectionID)
+	defer r.endCall()
+	target, err := r.collectionSet.findCollection(collectionID)
 	if err == nil && start.IsInSet {
 		err = target.checkField(start.Field)
 	}
@@ -51,7 +51,7 @@ func (s *Store) AppendExportPage(buffer []byte, collectionID schema.CollectionID
 		return buffer, start, err
 	}
 	page := &exportPage{
-		shard: state, collection: target, setFields: target.listSetFields(), linePrefix: `{"id":`, now: s.options.Now().UnixMilli(),
+		shard: state, collection: target, setFields: target.listSetFields(), linePrefix: `{"id":`, now: r.options.Now().UnixMilli(),
 		text: buffer, fullLength: len(buffer) + pageBytes, maxLength: len(buffer) + setPageFactor*pageBytes, position: start,
 	}
 	page.position.ID = bytes.Clone(start.ID)

@@ -25,7 +25,7 @@ const (
 // fileSystem adapts the files that Pebble and the store create.
 type fileSystem struct {
 	vfs.FS
-	store *Store
+	store *tableStore
 }
 
 func (f fileSystem) Unwrap() vfs.FS { return f.FS }
@@ -80,7 +80,7 @@ func delayIfDiskFull(err error) error {
 type tableFile struct {
 	vfs.File
 	buffer       *bufio.Writer
-	store        *Store
+	store        *tableStore
 	isCompaction bool
 	slice        concurrency.Slice
 }
@@ -113,15 +113,15 @@ func (f *tableFile) SyncTo(length int64) (isFullSync bool, err error) {
 func (f *tableFile) Close() error { return errors.Join(f.buffer.Flush(), f.File.Close()) }
 
 // checkFreeSpace turns a full disk into an error before Pebble writes a new manifest.
-func (s *Store) checkFreeSpace() error {
-	path := s.joinPath(stagingDirectory, "reserve")
-	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+func (t *tableStore) checkFreeSpace() error {
+	path := t.joinPath(stagingDirectory, "reserve")
+	file, err := t.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		err = file.Preallocate(0, openReserveBytes)
 		if !errors.Is(err, syscall.ENOSPC) {
 			_, err = file.Write(make([]byte, 4096)) // Not every file system can preallocate.
 		}
-		err = errors.Join(err, file.Close(), s.options.FS.Remove(path))
+		err = errors.Join(err, file.Close(), t.options.FS.Remove(path))
 	}
 	if err != nil {
 		return fmt.Errorf("check for free disk space: %w", err)

@@ -28,8 +28,8 @@ func writesHashedSets(catalog *schema.Catalog) bool {
 func buildMarkerKey(id shard.ID) []byte { return keyspaceHashedSet.appendKey(nil, id, []byte{0}) }
 
 // computeMarker identifies the secret on which hashed sets depend. The store must have a collection.
-func (s *Store) computeMarker() []byte {
-	return codec.AppendUint64(nil, s.collections.Load().hasher.ComputeKey(nil))
+func (c *collectionSet) computeMarker() []byte {
+	return codec.AppendUint64(nil, c.collections.Load().hasher.ComputeKey(nil))
 }
 
 func (s *shardState) loadMarker() error {
@@ -56,8 +56,8 @@ type setWriter struct {
 	yielder          concurrency.Yielder
 }
 
-func (s *Store) newSetWriter() *setWriter {
-	return &setWriter{sets: &tableWriter{store: s}, hashedSets: &tableWriter{store: s}, archive: &tableWriter{store: s}, isHashing: writesHashedSets(s.Catalog())}
+func (t *tableStore) newSetWriter() *setWriter {
+	return &setWriter{sets: &tableWriter{store: t}, hashedSets: &tableWriter{store: t}, archive: &tableWriter{store: t}, isHashing: writesHashedSets(t.collectionSet.Catalog())}
 }
 
 // writeSet is tableWriter.writeRecord for a key of keyspaceSet.
@@ -73,7 +73,7 @@ func (w *setWriter) writeSet(key []byte, set crdt.Set, isReplacement bool) error
 }
 
 func (w *setWriter) writeHashedSet(key []byte, set crdt.Set, isReplacement bool) (err error) {
-	w.hashed, err = set.ComputeHashedSet(&w.sets.store.collections.Load().hasher, w.hashed, func(entryCount int) { w.yielder.Advance(16 * entryCount) })
+	w.hashed, err = set.ComputeHashedSet(&w.sets.store.collectionSet.collections.Load().hasher, w.hashed, func(entryCount int) { w.yielder.Advance(16 * entryCount) })
 	if err != nil {
 		return err
 	}
@@ -97,7 +97,7 @@ func (w *setWriter) markEmptyShard(id shard.ID) (isMarked bool, err error) {
 	hasSets, err := store.hasRecords(keyspaceSet.computeBounds(id))
 	isMarked = !hasSets
 	if isMarked {
-		w.writeMarker(id, store.computeMarker())
+		w.writeMarker(id, store.collectionSet.computeMarker())
 	}
 	return isMarked, err
 }

@@ -46,38 +46,38 @@ func (l *lateOps) recordRefusal(op operation.Identity) {
 // NeedsResend reports whether this attempt of an encoded late op must be refused. Its client has seen the writes
 // up to sentAfter. From deadline on, it assumes a newer write instead of reading the disk. A resend needs no read.
 // isDisconnected means that a newer write may exist on the other side of a split.
-func (s *Store) NeedsResend(payload []byte, sentAfter hlc.Timestamp, deadline time.Time, isDisconnected bool) bool {
-	if s.beginCall() != nil {
+func (a *assessor) NeedsResend(payload []byte, sentAfter hlc.Timestamp, deadline time.Time, isDisconnected bool) bool {
+	if a.beginCall() != nil {
 		return false
 	}
-	defer s.endCall()
+	defer a.endCall()
 	mayRead := time.Now().Before(deadline)
 	var op operation.Op
 	isExempt := op.DecodeAbridged(payload) != nil || op.WindowMillis == 0 || op.Lifecycle == operation.LifecyclePurge
-	if isExempt || s.lateOps.wasRefused(op.Identity) {
+	if isExempt || a.lateOps.wasRefused(op.Identity) {
 		return false
 	}
-	state, target, err := s.resolveEntity(op.Collection, op.ID)
+	state, target, err := a.collectionSet.resolveEntity(op.Collection, op.ID)
 	lookup := identity.Lookup{Shard: state.id, Identity: op.Identity}
-	if err != nil || s.findIdentity(&lookup) != nil || lookup.IsFound {
+	if err != nil || a.findIdentity(&lookup) != nil || lookup.IsFound {
 		return false
 	}
 	search := newerWriteSearch{shard: state, target: &target, op: &op, sentAfter: sentAfter, mayRead: mayRead}
 	search.isFound = isDisconnected && search.isOpLate()
-	if !search.isFound && s.recordFailure(search.searchEntity()) != nil {
+	if !search.isFound && a.recordFailure(search.searchEntity()) != nil {
 		return false
 	}
 	if search.isFound {
-		s.lateOps.recordRefusal(op.Identity)
+		a.lateOps.recordRefusal(op.Identity)
 	}
 	return search.isFound
 }
 
 // RecordResendRequest makes NeedsResend admit an encoded op that was refused because an earlier op of its batch needs a resend.
-func (s *Store) RecordResendRequest(payload []byte) {
+func (a *assessor) RecordResendRequest(payload []byte) {
 	var op operation.Op
 	if op.DecodeAbridged(payload) == nil && op.WindowMillis != 0 {
-		s.lateOps.recordRefusal(op.Identity)
+		a.lateOps.recordRefusal(op.Identity)
 	}
 }
 

@@ -30,12 +30,12 @@ func (f *hiddenFilter) locateBit(hash entityHash) (word *atomic.Uint64, mask uin
 
 // GetLifecycle returns LifecyclePurge or LifecycleDelete if the entity with a crdt.AppendKey is
 // purged or deleted, and otherwise LifecycleNone. It does not read the disk.
-func (s *Store) GetLifecycle(id shard.ID, key []byte) operation.Lifecycle {
-	hash := s.entityHasher.hashKey(key)
-	if word, mask := s.hiddenFilter.locateBit(hash); word.Load()&mask == 0 {
+func (r *entityReader) GetLifecycle(id shard.ID, key []byte) operation.Lifecycle {
+	hash := r.entityHasher.hashKey(key)
+	if word, mask := r.hiddenFilter.locateBit(hash); word.Load()&mask == 0 {
 		return operation.LifecycleNone
 	}
-	state := s.shards[id]
+	state := r.shards[id]
 	state.mutex.lockToRead(key)
 	defer state.mutex.Unlock()
 	return state.unindexed[hash]

@@ -16,17 +16,17 @@ import (
 )
 
 // readSetLists is ReadLists for sets and weights. Only the lists of found entities are cached.
-func (s *Store) readSetLists(collectionID schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error) {
-	if s.isExpiredViewer(collectionID, id) {
+func (r *entityReader) readSetLists(collectionID schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error) {
+	if r.isExpiredViewer(collectionID, id) {
 		return lists, query.ErrViewerNotFound
 	}
-	now, entity := s.options.Now().UnixMilli(), crdt.ComputeSeededHash(crdt.AppendKey(make([]byte, 0, 64), collectionID, id))
-	lists, isCached := s.lists.Lookup(entity, fields, now, lists)
+	now, entity := r.options.Now().UnixMilli(), crdt.ComputeSeededHash(crdt.AppendKey(make([]byte, 0, 64), collectionID, id))
+	lists, isCached := r.lists.Lookup(entity, fields, now, lists)
 	if isCached {
 		return lists, nil
 	}
 	beforeLoad()
-	state, target, err := s.resolveEntity(collectionID, id)
+	state, target, err := r.collectionSet.resolveEntity(collectionID, id)
 	if err == nil && len(fields) > 0 {
 		err = target.checkField(slices.Max(fields))
 	}
@@ -37,12 +37,12 @@ func (s *Store) readSetLists(collectionID schema.CollectionID, id []byte, fields
 	isFound := state.hasViewer(&target)
 	state.mutex.Unlock()
 	if !isFound {
-		return lists, cmp.Or(s.Err(), query.ErrViewerNotFound)
+		return lists, cmp.Or(r.Err(), query.ErrViewerNotFound)
 	}
 	if len(fields) == 0 {
 		return lists, nil
 	}
-	endRead, err := s.setSizes.beginRead(entity)
+	endRead, err := r.setSizes.beginRead(entity)
 	if err != nil {
 		return lists, err
 	}
@@ -50,19 +50,19 @@ func (s *Store) readSetLists(collectionID schema.CollectionID, id []byte, fields
 	memory := listMemoryPool.Get().(*[]byte)
 	defer listMemoryPool.Put(memory)
 	// The lists must be of one instant, so those that are loaded alone are then read from the cache.
-	if missing := s.lists.ListMissingFields(entity, fields, now); len(missing) > 0 && len(missing) < len(fields) {
+	if missing := r.lists.ListMissingFields(entity, fields, now); len(missing) > 0 && len(missing) < len(fields) {
 		load := listLoad{shard: state, target: target, fields: missing}
 		if err := load.readSummaries(memory, now); err != nil {
-			return lists, s.recordFailure(err)
+			return lists, r.recordFailure(err)
 		}
-		lists, isCached = s.lists.Lookup(entity, fields, now, lists)
+		lists, isCached = r.lists.Lookup(entity, fields, now, lists)
 		if isCached {
 			return lists, nil
 		}
 	}
 	load := listLoad{shard: state, target: target, fields: fields}
 	if err := load.readSummaries(memory, now); err != nil {
-		return lists, s.recordFailure(err)
+		return lists, r.recordFailure(err)
 	}
 	for _, summary := range load.summaries {
 		lists = listcache.AppendCopy(lists, summary.Keys)
@@ -70,10 +70,10 @@ func (s *Store) readSetLists(collectionID schema.CollectionID, id []byte, fields
 	return lists, nil
 }
 
-func (s *Store) resolveEntity(collectionID schema.CollectionID, id []byte) (*shardState, entityReference, error) {
-	target, err := s.findCollection(collectionID)
+func (c *collectionSet) resolveEntity(collectionID schema.CollectionID, id []byte) (*shardState, entityReference, error) {
+	target, err := c.findCollection(collectionID)
 	key := crdt.AppendKey(make([]byte, 0, len(id)+3), collectionID, id)
-	return s.shards[shard.ForEntity(id, len(s.shards))], entityReference{target, id, key, crdt.HashKey(key)}, err
+	return c.shards[shard.ForEntity(id, len(c.shards))], entityReference{target, id, key, crdt.HashKey(key)}, err
 }
 
 // hasViewer reports whether an entity is written, and neither purged nor expired. The caller holds the shard's mutex.
@@ -82,11 +82,11 @@ func (s *shardState) hasViewer(target *entityReference) bool {
 }
 
 // isExpiredViewer precedes the list cache, which does not follow the cutoff.
-func (s *Store) isExpiredViewer(collectionID schema.CollectionID, id []byte) bool {
-	if definition := s.Catalog().Collection(collectionID); definition == nil || definition.Retention == nil {
+func (r *entityReader) isExpiredViewer(collectionID schema.CollectionID, id []byte) bool {
+	if definition := r.collectionSet.Catalog().Collection(collectionID); definition == nil || definition.Retention == nil {
 		return false
 	}
-	state, target, err := s.resolveEntity(collectionID, id)
+	state, target, err := r.collectionSet.resolveEntity(collectionID, id)
 	state.mutex.lockToRead(target.key)
 	defer state.mutex.Unlock()
 	return err == nil && !state.hasViewer(&target)

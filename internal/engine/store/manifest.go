@@ -26,9 +26,9 @@ func isManifestName(name string) bool {
 // replaceManifest returns once the manifest names no table that was removed before the call. Pebble has no call for
 // that. It starts a new manifest once the current one exceeds MaxManifestFileSize and records more changes than there
 // are tables, so this adds and removes tables without records until it does.
-func (s *Store) replaceManifest() error {
-	for count := s.erasure.manifestCount.Load(); s.erasure.manifestCount.Load() == count; {
-		if err := s.rewriteTables(keyspaceUnused.computeShardSpan(0, 0)); err != nil {
+func (e *eraser) replaceManifest() error {
+	for count := e.tableStore.manifestCount.Load(); e.tableStore.manifestCount.Load() == count; {
+		if err := e.rewriteTables(keyspaceUnused.computeShardSpan(0, 0)); err != nil {
 			return err
 		}
 	}
@@ -36,11 +36,11 @@ func (s *Store) replaceManifest() error {
 }
 
 // removeEarlierManifests runs once a new manifest is durable and current. Pebble would keep the previous one, for debugging.
-func (s *Store) removeEarlierManifests(created pebble.ManifestCreateInfo) {
+func (t *tableStore) removeEarlierManifests(created pebble.ManifestCreateInfo) {
 	if created.Err != nil {
 		return
 	}
-	disk := s.options.FS
+	disk := t.options.FS
 	directory := disk.PathDir(created.Path)
 	names, err := disk.List(directory)
 	for _, name := range names {
@@ -49,23 +49,23 @@ func (s *Store) removeEarlierManifests(created pebble.ManifestCreateInfo) {
 		}
 	}
 	if err != nil {
-		s.options.Logger.Warn("removing an earlier manifest failed; the next one will try again", "error", err)
+		t.options.Logger.Warn("removing an earlier manifest failed; the next one will try again", "error", err)
 	}
-	s.erasure.manifestCount.Add(1)
+	t.manifestCount.Add(1)
 }
 
 // retryWhileDiskFull waits for space, because Pebble ends the process when it cannot write its manifest. Reads continue meanwhile.
-func (s *Store) retryWhileDiskFull(attempt func() error) error {
+func (l *lifetime) retryWhileDiskFull(attempt func() error) error {
 	for attemptCount := 0; ; attemptCount++ {
 		err := delayIfDiskFull(attempt())
 		if !errors.Is(err, syscall.ENOSPC) {
 			return err
 		}
-		if s.shutdown.isRequested.Load() {
-			s.shutdown.abandon()
+		if l.shutdown.isRequested.Load() {
+			l.shutdown.abandon()
 		}
 		if attemptCount == 0 {
-			s.options.Logger.Error("checkpoints are waiting for disk space", "error", err)
+			l.logger.Error("checkpoints are waiting for disk space", "error", err)
 		}
 	}
 }
@@ -90,7 +90,7 @@ func (f fileSystem) createManifestFile(path string, category vfs.DiskWriteCatego
 // manifestFile repeats only writes: a failed sync may have lost data.
 type manifestFile struct {
 	vfs.File
-	store *Store
+	store *tableStore
 }
 
 func (f manifestFile) Write(data []byte) (writtenCount int, err error) {

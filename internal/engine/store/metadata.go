@@ -25,27 +25,27 @@ type header struct {
 	Catalog       *schema.Catalog `json:"catalog"`
 }
 
-func (s *Store) encodeHeader(catalog *schema.Catalog) ([]byte, error) {
+func (s *storeState) encodeHeader(catalog *schema.Catalog) ([]byte, error) {
 	return json.Marshal(header{FormatVersion: FormatVersion, ShardCount: s.options.ShardCount, Catalog: catalog})
 }
 
 // saveCatalog makes the current catalog durable. It precedes the ingestion of records that may need
 // that catalog. The caller holds checkpointMutex.
-func (s *Store) saveCatalog() error {
-	catalog := s.Catalog()
-	if catalog == s.savedCatalog {
+func (c *checkpointer) saveCatalog() error {
+	catalog := c.collectionSet.Catalog()
+	if catalog == c.savedCatalog {
 		return nil
 	}
-	encoded, err := s.encodeHeader(catalog)
+	encoded, err := c.encodeHeader(catalog)
 	if err != nil {
 		return err
 	}
-	tables := &tableWriter{store: s}
+	tables := &tableWriter{store: c.tableStore}
 	defer tables.removeTables()
 	tables.writeRecord(keyspaceHeader.appendKey(nil, 0, nil), encoded, true)
-	err = s.ingestTables(tables)
+	err = c.tableStore.ingestTables(tables)
 	if err == nil {
-		s.savedCatalog = catalog
+		c.savedCatalog = catalog
 	}
 	return err
 }
@@ -62,22 +62,11 @@ func decodeHeader(encoded []byte) (decoded header, err error) {
 	return decoded, nil
 }
 
-func (s *Store) checkShardCount(source header) error {
+func (s *storeState) checkShardCount(source header) error {
 	if source.ShardCount != s.options.ShardCount {
 		return fmt.Errorf("the data has shard count %d, but the cluster has %d", source.ShardCount, s.options.ShardCount)
 	}
 	return nil
-}
-
-// adoptHeader prepares the store for the records that follow source.
-func (s *Store) adoptHeader(source header) error {
-	if err := s.checkShardCount(source); err != nil {
-		return err
-	}
-	if err := s.checkClusterID(source); err != nil {
-		return err
-	}
-	return s.adoptCatalog(source.Catalog)
 }
 
 // readHeader returns the zero value if database has no header.
@@ -87,14 +76,6 @@ func readHeader(database pebble.Reader) (header, error) {
 		return header{}, err
 	}
 	return decodeHeader(encoded)
-}
-
-func (s *Store) loadHeader() error {
-	saved, err := readHeader(s.database)
-	if err != nil || saved.Catalog == nil {
-		return err
-	}
-	return s.adoptHeader(saved)
 }
 
 // metadata is the record that every checkpoint saves for each shard that has changed.

@@ -25,12 +25,12 @@ func newGauge[T int | int64](name, help string, read func() T) prometheus.Collec
 }
 
 // readDatabaseMetrics returns zeros once the store has stopped.
-func (s *Store) readDatabaseMetrics() *pebble.Metrics {
-	if s.beginCall() != nil {
+func (t *tableStore) readDatabaseMetrics() *pebble.Metrics {
+	if t.beginCall() != nil {
 		return &pebble.Metrics{}
 	}
-	defer s.endCall()
-	return s.database.Metrics()
+	defer t.endCall()
+	return t.database.Metrics()
 }
 
 func (s *Store) registerMetrics() {

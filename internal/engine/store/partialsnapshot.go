@@ -11,7 +11,7 @@ import (
 
 // WritePartialSnapshot is WriteSnapshot with only the entities of collections, for a store with Options.IsPartial.
 // It has all identities, because they do not name their collection.
-func (s *Store) WritePartialSnapshot(id shard.ID, collections schema.CollectionSet, destination io.Writer) (stream.Vector, error) {
+func (s *snapshotter) WritePartialSnapshot(id shard.ID, collections schema.CollectionSet, destination io.Writer) (stream.Vector, error) {
 	return s.readPinnedShard(id, func(snapshot *pebble.Snapshot, catalog *schema.Catalog) error {
 		scanSelected := func(space keyspace, visit recordVisitor) (err error) {
 			for collection := range catalog.Collections {

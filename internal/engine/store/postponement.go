@@ -51,13 +51,13 @@ func (p *postponement) getMergedBytes(now time.Time) int64 {
 	return 0
 }
 
-func (s *Store) postponeMaintenance(sources []pack.Pack) {
-	until := s.postponement.recordPacks(time.Now(), sources)
-	for _, collectionIndex := range s.listIndexes() {
+func (a *applier) postponeMaintenance(sources []pack.Pack) {
+	until := a.postponement.recordPacks(time.Now(), sources)
+	for _, collectionIndex := range a.collectionSet.listIndexes() {
 		collectionIndex.PostponeCompactions(until)
 	}
 }
 
-func (s *Store) isPostponingCompactions() bool {
+func (s *storeState) isPostponingCompactions() bool {
 	return s.postponement.getMergedBytes(time.Now()) > 0 && s.Err() == nil
 }

@@ -21,16 +21,16 @@ const (
 )
 
 // prefetchEntities covers the indexes and the list cache.
-func (w *applyWindow) prefetchEntities(s *Store, decoded []decodedEntry) {
+func (w *applyWindow) prefetchEntities(applier *applier, decoded []decodedEntry) {
 	indexes, ids := append(make([]*index.Index, 0, 8), nil), w.ids[:0]
 	for first := range decoded {
 		entry := &decoded[first]
 		switch changes := entry.op.Changes; {
 		case entry.target.index == nil || len(changes) == 0 || changes[0].Kind.IsIncrement():
 		case crdt.IsSetChange(&changes[0]):
-			s.lists.Prefetch(crdt.ComputeSeededHash(entry.key))
+			applier.lists.Prefetch(crdt.ComputeSeededHash(entry.key))
 		default:
-			prefetch.Line(s.writeTimes.getSlot(entry.target.hash))
+			prefetch.Line(applier.writeTimes.getSlot(entry.target.hash))
 		}
 		if slices.Contains(indexes, entry.target.index) {
 			continue
@@ -47,7 +47,7 @@ func (w *applyWindow) prefetchEntities(s *Store, decoded []decodedEntry) {
 
 // prefetchShards covers the search for the identities of up to windowSize lookups and, if isWrite is set,
 // the rest of their shards' part in applying an op. It never waits for a mutex, so holding several cannot deadlock.
-func (s *Store) prefetchShards(lookups []identity.Lookup, isWrite bool) {
+func (s *storeState) prefetchShards(lookups []identity.Lookup, isWrite bool) {
 	var isLocked shard.Set
 	states := make([]*shardState, 0, windowSize)
 	for position := range lookups {

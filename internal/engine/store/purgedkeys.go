@@ -58,14 +58,14 @@ func (k keyspace) computeEntitySpan(id shard.ID, key []byte) keySpan {
 
 // listPurgedSpans returns spans that cover the shadowed records of one shard in space: those of each purged entity, or of its
 // whole collection if that is less work.
-func (s *Store) listPurgedSpans(space keyspace, id shard.ID, purged purgedKeys) (spans []keySpan) {
+func (e *eraser) listPurgedSpans(space keyspace, id shard.ID, purged purgedKeys) (spans []keySpan) {
 	if purged.isIncomplete {
 		return []keySpan{space.computeShardSpan(id, id)}
 	}
 	for _, collection := range slices.Sorted(maps.Keys(purged.byCollection)) {
 		keys, bounds := purged.byCollection[collection], space.computeCollectionBounds(id, collection)
 		whole := keySpan{bounds.LowerBound, bounds.UpperBound}
-		if len(keys) > maxListedPurges || s.estimateSpanBytes(whole) <= int64(len(keys))*s.options.keyErasureBytes {
+		if len(keys) > maxListedPurges || e.tableStore.estimateSpanBytes(whole) <= int64(len(keys))*e.options.keyErasureBytes {
 			spans = append(spans, whole)
 			continue
 		}
@@ -77,7 +77,7 @@ func (s *Store) listPurgedSpans(space keyspace, id shard.ID, purged purgedKeys) 
 }
 
 // estimateSpanBytes returns 0 after an error, which the compaction of the span meets too.
-func (s *Store) estimateSpanBytes(span keySpan) int64 {
-	sizeBytes, _ := s.database.EstimateDiskUsage(span.first, span.last)
+func (t *tableStore) estimateSpanBytes(span keySpan) int64 {
+	sizeBytes, _ := t.database.EstimateDiskUsage(span.first, span.last)
 	return int64(sizeBytes)
 }

@@ -109,7 +109,7 @@ func (s *shardState) drainQueue() {
 	s.recordGrowth()
 }
 
-// recordGrowth brings Store.bufferedBytes up to date with the shard's write buffer.
+// recordGrowth brings checkpointer.bufferedBytes up to date with the shard's write buffer.
 func (s *shardState) recordGrowth() {
 	if growth := s.active.sizeBytes() - s.active.countedBytes; growth > 0 {
 		s.active.countedBytes += growth

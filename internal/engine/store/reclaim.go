@@ -21,18 +21,25 @@ const (
 	sweepBatchBytes = 16 << 20
 )
 
+// Identities and removed elements are needed only while an older op can still arrive. reclaimer records each shard's
+// horizon, after which none can, and runs the sweeps that delete them.
+type reclaimer struct {
+	*storeState
+	checkpointer *checkpointer
+}
+
 // computeExpiredBy returns the time, in Unix milliseconds, by which an element must have expired to be reclaimed.
 func computeExpiredBy(horizon int64) int64 { return horizon - expiryMargin.Milliseconds() }
 
 // Reclaim lets the store delete a shard's identities, removed elements and expired elements that
 // precede horizon. The caller guarantees that it has applied every op of the shard whose op_id time
 // or timestamp precedes horizon. The call is quick: a sweep does the work after a later checkpoint.
-func (s *Store) Reclaim(id shard.ID, horizon time.Time) error {
-	state, err := s.beginShardCall(id)
+func (r *reclaimer) Reclaim(id shard.ID, horizon time.Time) error {
+	state, err := r.beginShardCall(id)
 	if err != nil {
 		return err
 	}
-	defer s.endCall()
+	defer r.endCall()
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if horizon.UnixMilli() <= state.horizon {
@@ -48,8 +55,8 @@ func (s *Store) Reclaim(id shard.ID, horizon time.Time) error {
 
 // Horizon returns the highest time that has been passed to Reclaim for a shard, or the Unix epoch.
 // Checkpoints and snapshots preserve it.
-func (s *Store) Horizon(id shard.ID) time.Time {
-	state := s.shards[id]
+func (r *reclaimer) Horizon(id shard.ID) time.Time {
+	state := r.shards[id]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	return time.UnixMilli(state.horizon)
@@ -74,12 +81,12 @@ func (s *shardState) newSweep() sweep {
 	return sweep{store: s.store, shard: s, saved: s.saved, generation: s.generation, buildsHashedSets: s.needsHashedSets()}
 }
 
-func (s *Store) sweepShards() error {
-	for _, state := range s.shards {
-		s.checkpointMutex.Lock()
+func (r *reclaimer) sweepShards() error {
+	for _, state := range r.shards {
+		r.checkpointer.checkpointMutex.Lock()
 		pass := state.newSweep()
-		s.checkpointMutex.Unlock()
-		if !pass.buildsHashedSets && !pass.isDue(s.options.Now()) {
+		r.checkpointer.checkpointMutex.Unlock()
+		if !pass.buildsHashedSets && !pass.isDue(r.options.Now()) {
 			continue
 		}
 		if err := pass.sweepShard(); err != nil {

@@ -14,7 +14,7 @@ type RestoredProgress struct {
 
 // adaptRecord adds the record that decoder has just checked to progress, and returns the value to store.
 // The other cluster's clocks may have been ahead, so its horizon and eviction time are limited to this cluster's time.
-func (s *Store) adaptRecord(decoder *snapshotDecoder, space keyspace, value []byte, progress *RestoredProgress) []byte {
+func (s *snapshotter) adaptRecord(decoder *snapshotDecoder, space keyspace, value []byte, progress *RestoredProgress) []byte {
 	switch space {
 	case keyspaceMetadata:
 		adapted, limit := decoder.metadata, s.options.Now().Add(-evictionDelay).UnixMilli()

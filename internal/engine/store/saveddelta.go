@@ -47,7 +47,7 @@ func (x *savedIndexes) writeDelta(frozen []*frozenChanges) {
 		return
 	}
 	manifest := &deltaManifest{savedHeader: newSavedHeader(current.id), Number: current.getNextDelta(), Cost: deltaFileCost}
-	sizeBytes, err := s.writeSavedFile(x.joinPath(formatDeltaName(manifest.Number)), func(int64) error { return nil }, func(writer *blockfile.Writer) (any, error) {
+	sizeBytes, err := x.writeSavedFile(x.joinPath(formatDeltaName(manifest.Number)), func(int64) error { return nil }, func(writer *blockfile.Writer) (any, error) {
 		encoder := deltaEncoder{writer: writer, manifest: manifest, collections: s.collections.Load()}
 		for _, changes := range frozen {
 			encoder.writeShard(s.shards[changes.shard], changes)

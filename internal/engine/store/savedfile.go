@@ -87,8 +87,8 @@ func (s *shardState) summarizeEntities() entitySummary {
 }
 
 // writeSavedFile durably writes a file under the store's throttle. write returns its manifest. An error of check ends it.
-func (s *Store) writeSavedFile(path string, check func(writtenBytes int64) error, write func(*blockfile.Writer) (manifest any, _ error)) (sizeBytes int64, err error) {
-	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+func (x *savedIndexes) writeSavedFile(path string, check func(writtenBytes int64) error, write func(*blockfile.Writer) (manifest any, _ error)) (sizeBytes int64, err error) {
+	file, err := x.store.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return 0, err
 	}
@@ -96,7 +96,7 @@ func (s *Store) writeSavedFile(path string, check func(writtenBytes int64) error
 	defer func() { err = errors.Join(err, file.Close()) }()
 	buffer, slice := bufio.NewWriterSize(file, tableBufferBytes), concurrency.Slice{}
 	writer := blockfile.NewWriter(buffer, func(writtenBytes int64) error {
-		s.throttle.EndSlice(&slice)
+		x.store.throttle.EndSlice(&slice)
 		return check(writtenBytes)
 	})
 	manifest, err := write(writer)

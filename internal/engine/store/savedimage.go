@@ -36,13 +36,13 @@ type unindexedEntry struct {
 }
 
 // newImageManifest requires that the caller holds checkpointMutex.
-func (s *Store) newImageManifest(current *series) *imageManifest {
-	catalog := s.Catalog()
+func (x *savedIndexes) newImageManifest(current *series) *imageManifest {
+	catalog := x.store.Catalog()
 	manifest := &imageManifest{
 		savedHeader: newSavedHeader(current.id), CatalogVersion: catalog.Version, LastDeletion: catalog.FindLastDeletion(),
-		FirstDelta: current.getNextDelta(), EntityKey: s.entityHasher,
+		FirstDelta: current.getNextDelta(), EntityKey: x.store.entityHasher,
 	}
-	for _, state := range s.shards {
+	for _, state := range x.store.shards {
 		manifest.Shards = append(manifest.Shards, imageShard{PurgeCount: state.saved.purgeCount})
 	}
 	return manifest
@@ -80,8 +80,8 @@ func (x *savedIndexes) saveImage() error {
 		}
 		return s.Err()
 	}
-	sizeBytes, err := s.writeSavedFile(stagedPath, check, func(writer *blockfile.Writer) (any, error) {
-		if err := s.writeImageContent(writer, manifest); err != nil || !writer.Pace() {
+	sizeBytes, err := x.writeSavedFile(stagedPath, check, func(writer *blockfile.Writer) (any, error) {
+		if err := x.writeImageContent(writer, manifest); err != nil || !writer.Pace() {
 			return nil, err // Finish returns the writer's error.
 		}
 		return manifest, x.completeImage(current, manifest)
@@ -92,8 +92,8 @@ func (x *savedIndexes) saveImage() error {
 	return x.publishImage(current, manifest, stagedPath, sizeBytes)
 }
 
-func (s *Store) writeImageContent(writer *blockfile.Writer, manifest *imageManifest) (err error) {
-	known := s.collections.Load()
+func (x *savedIndexes) writeImageContent(writer *blockfile.Writer, manifest *imageManifest) (err error) {
+	known := x.store.collections.Load()
 	manifest.Indexes = make([]*index.Saved, len(known.indexes))
 	for id, held := range known.indexes {
 		if known.isDeleted(schema.CollectionID(id)) {
@@ -103,7 +103,7 @@ func (s *Store) writeImageContent(writer *blockfile.Writer, manifest *imageManif
 			return err
 		}
 	}
-	for id, state := range s.shards {
+	for id, state := range x.store.shards {
 		state.saveUnindexedState(writer, &manifest.Shards[id])
 	}
 	return nil

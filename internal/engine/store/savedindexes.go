@@ -63,7 +63,7 @@ type savedIndexes struct {
 	nextSaveAt             atomic.Int64 // Nanoseconds since processStart.
 }
 
-// series is an unbroken sequence of deltas, and the image that the last ones follow. Store.checkpointMutex guards it.
+// series is an unbroken sequence of deltas, and the image that the last ones follow. checkpointer.checkpointMutex guards it.
 type series struct {
 	id         uint64
 	firstDelta int          // The number of deltas[0].
@@ -288,7 +288,7 @@ func (x *savedIndexes) beginImage() (*series, *imageManifest, error) {
 		x.series.Store(&series{id: rand.Uint64()})
 	}
 	current := x.series.Load()
-	return current, s.newImageManifest(current), nil
+	return current, x.newImageManifest(current), nil
 }
 
 // publishImage makes a complete file the image of current, unless that has been discarded.

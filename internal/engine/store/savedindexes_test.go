@@ -474,7 +474,7 @@ func TestDamagedEntitiesAreFoundAfterLoadingAnImage(t *testing.T) {
 	h := newSavingHarness(t, 1, Options{})
 	h.saveWithDeltas()
 	id := crdttest.FormatID(100)
-	tables := &tableWriter{store: h.store}
+	tables := &tableWriter{store: &h.store.tableStore}
 	tables.writeRecord(keyspaceEntity.appendKey(nil, shard.ForEntity(id, testShardCount), crdt.AppendKey(nil, 0, id)), (&crdt.Entity{Written: true}).AppendTo(nil), true)
 	assertion.RequireNoError(t, errors.Join(h.store.ingestTables(tables), h.reopenStore(h.cloneDisk())))
 	assertion.WaitUntil(t, time.Minute, "the store stops with ErrCorrupt", func() bool { return errors.Is(h.store.Err(), ErrCorrupt) })

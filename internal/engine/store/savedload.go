@@ -79,8 +79,8 @@ func (x *savedIndexes) load() (isLoaded bool, _ error) {
 }
 
 // replaceIndexes closes each index that create returns another for. Nothing else may use the store.
-func (s *Store) replaceIndexes(create func(*schema.Collection) (*index.Index, error)) error {
-	known := s.collections.Load()
+func (c *collectionSet) replaceIndexes(create func(*schema.Collection) (*index.Index, error)) error {
+	known := c.collections.Load()
 	for _, definition := range known.catalog.ListCollections() {
 		created, err := create(definition)
 		if created != nil {
@@ -313,7 +313,7 @@ func (s *Store) verifyStoredEntities() {
 }
 
 func (s *shardState) verifyStoredEntities() error {
-	defer s.store.erasure.snapshots.Exit(s.store.erasure.snapshots.Enter())
+	defer s.store.snapshotEpochs.Exit(s.store.snapshotEpochs.Enter())
 	s.store.checkpointMutex.Lock()
 	decoder, expected := entityDecoder{collections: s.store.collections.Load(), shard: s.id, shardCount: len(s.store.shards)}, s.saved.entityDigest
 	iterator, err := s.store.database.NewIter(keyspaceEntity.computeBounds(s.id))

@@ -135,7 +135,7 @@ func (c collection) listSetFields() (fields []schema.FieldID) {
 	return fields
 }
 
-func (s *Store) measurePendingSets() error {
+func (s *storeState) measurePendingSets() error {
 	for entity, target := range s.setSizes.takePending() {
 		start := time.Now()
 		size, err := s.shards[shard.ForEntity(target.id, len(s.shards))].measureSets(&target)

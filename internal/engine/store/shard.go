@@ -33,9 +33,9 @@ type shardState struct {
 	metadata
 	// stored is Pebble, or during a checkpoint a snapshot that was taken before frozen is ingested.
 	stored pebble.Reader
-	// frozen is what a checkpoint is saving, or nil. Changing it also needs Store.checkpointMutex.
+	// frozen is what a checkpoint is saving, or nil. Changing it also needs checkpointer.checkpointMutex.
 	frozen *frozenChanges
-	// hasHashedSets is true if every set in stored has its hashed set. Changing it also needs Store.checkpointMutex.
+	// hasHashedSets is true if every set in stored has its hashed set. Changing it also needs checkpointer.checkpointMutex.
 	hasHashedSets bool
 	// unindexed holds the entities that have state and are not in their collection's index, and whether each is deleted or purged.
 	// With the indexes it tells a new entity from an existing one without reading the disk.
@@ -51,7 +51,7 @@ type shardState struct {
 	expiry    expiryState
 	packMutex sync.Mutex // Held while a pack is applied.
 
-	// Guarded by Store.checkpointMutex.
+	// Guarded by checkpointer.checkpointMutex.
 	saved      metadata   // As of the last checkpoint.
 	unerased   purgedKeys // Of the saved purges that no erasure has taken.
 	generation uint64     // Rises when the shard is replaced.
@@ -138,7 +138,7 @@ func (s *shardState) readEntity(key []byte) (*crdt.Entity, error) {
 }
 
 // Applied returns a copy of the version vector of a shard.
-func (s *Store) Applied(id shard.ID) stream.Vector {
+func (s *storeState) Applied(id shard.ID) stream.Vector {
 	state := s.shards[id]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -147,15 +147,15 @@ func (s *Store) Applied(id shard.ID) stream.Vector {
 
 // FindIdentities sets IsFound, in order, for each lookup whose shard has applied a copy of the op.
 // The answer is undefined for an identity that precedes the shard's Horizon.
-func (s *Store) FindIdentities(lookups []identity.Lookup) error {
-	if err := s.beginCall(); err != nil {
+func (a *applier) FindIdentities(lookups []identity.Lookup) error {
+	if err := a.beginCall(); err != nil {
 		return err
 	}
-	defer s.endCall()
+	defer a.endCall()
 	for window := range slices.Chunk(lookups, windowSize) {
-		s.prefetchShards(window, false)
+		a.prefetchShards(window, false)
 		for position := range window {
-			if err := s.findIdentity(&window[position]); err != nil {
+			if err := a.findIdentity(&window[position]); err != nil {
 				return err
 			}
 		}
@@ -163,7 +163,7 @@ func (s *Store) FindIdentities(lookups []identity.Lookup) error {
 	return nil
 }
 
-func (s *Store) findIdentity(lookup *identity.Lookup) (err error) {
+func (s *storeState) findIdentity(lookup *identity.Lookup) (err error) {
 	if err := s.checkShard(lookup.Shard); err != nil {
 		return err
 	}

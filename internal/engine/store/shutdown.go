@@ -29,16 +29,16 @@ func (s *shutdown) abandon() {
 
 // RunShutdown calls steps, which may wait for calls of the store, checkpoint it and close it. It returns their result,
 // or ErrAbandoned, without waiting for them, once the disk turns out to be full.
-func (s *Store) RunShutdown(steps func() error) error {
-	s.shutdown.isRequested.Store(true)
+func (l *lifetime) RunShutdown(steps func() error) error {
+	l.shutdown.isRequested.Store(true)
 	results := make(chan error, 1)
 	go func() { results <- steps() }()
 	select {
 	case err := <-results:
 		return err
-	case <-s.shutdown.abandoned:
-		s.failure.CompareAndSwap(nil, &ErrClosed)
-		s.stopBackground()
+	case <-l.shutdown.abandoned:
+		l.failure.CompareAndSwap(nil, &ErrClosed)
+		l.stopBackground()
 		return ErrAbandoned
 	}
 }

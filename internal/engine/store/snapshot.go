@@ -12,19 +12,30 @@ import (
 	"github.com/feeddb/feeddb/internal/replication/stream"
 )
 
+// A new replica and a backup need more than the log retains. snapshotter writes a whole shard as of one version vector,
+// and replaces a shard atomically with such a copy, or with nothing.
+type snapshotter struct {
+	*storeState
+	collectionSet  *collectionSet
+	tableStore     *tableStore
+	checkpointer   *checkpointer
+	catalogUpdater *catalogUpdater
+	eraser         *eraser
+}
+
 // WriteSnapshot writes the state and identities of a shard, and returns the version vector that
 // they correspond to. That covers everything applied before the call. Apply may run meanwhile.
-func (s *Store) WriteSnapshot(id shard.ID, destination io.Writer) (stream.Vector, error) {
+func (s *snapshotter) WriteSnapshot(id shard.ID, destination io.Writer) (stream.Vector, error) {
 	return s.writeSnapshotWith(id, destination, func(catalog *schema.Catalog) *schema.Catalog { return catalog })
 }
 
 // WriteBackupSnapshot is WriteSnapshot without the cluster's secret. AdaptSnapshot must precede its installation.
-func (s *Store) WriteBackupSnapshot(id shard.ID, destination io.Writer) error {
+func (s *snapshotter) WriteBackupSnapshot(id shard.ID, destination io.Writer) error {
 	_, err := s.writeSnapshotWith(id, destination, (*schema.Catalog).WithoutSecret)
 	return err
 }
 
-func (s *Store) writeSnapshotWith(id shard.ID, destination io.Writer, convertCatalog func(*schema.Catalog) *schema.Catalog) (stream.Vector, error) {
+func (s *snapshotter) writeSnapshotWith(id shard.ID, destination io.Writer, convertCatalog func(*schema.Catalog) *schema.Catalog) (stream.Vector, error) {
 	return s.readPinnedShard(id, func(snapshot *pebble.Snapshot, catalog *schema.Catalog) error {
 		return s.writeSnapshotRecords(id, convertCatalog(catalog), destination, func(space keyspace, visit recordVisitor) error {
 			return s.scanRecords(snapshot, space.computeBounds(id), visit)
@@ -33,13 +44,13 @@ func (s *Store) writeSnapshotWith(id shard.ID, destination io.Writer, convertCat
 }
 
 // readPinnedShard passes the results of pinShard to read, and returns the vector.
-func (s *Store) readPinnedShard(id shard.ID, read func(*pebble.Snapshot, *schema.Catalog) error) (stream.Vector, error) {
+func (s *snapshotter) readPinnedShard(id shard.ID, read func(*pebble.Snapshot, *schema.Catalog) error) (stream.Vector, error) {
 	state, err := s.beginShardCall(id)
 	if err != nil {
 		return nil, err
 	}
 	defer s.endCall()
-	defer s.erasure.snapshots.Exit(s.erasure.snapshots.Enter())
+	defer s.eraser.snapshotEpochs.Exit(s.eraser.snapshotEpochs.Enter())
 	snapshot, vector, catalog, err := s.pinShard(state)
 	if err == nil {
 		defer snapshot.Close()
@@ -52,22 +63,22 @@ func (s *Store) readPinnedShard(id shard.ID, read func(*pebble.Snapshot, *schema
 }
 
 // pinShard saves a shard, and returns a view of Pebble in which it has the returned vector, and only records that the returned catalog describes.
-func (s *Store) pinShard(state *shardState) (*pebble.Snapshot, stream.Vector, *schema.Catalog, error) {
+func (s *snapshotter) pinShard(state *shardState) (*pebble.Snapshot, stream.Vector, *schema.Catalog, error) {
 	defer s.throttle.Suspend()()
-	s.checkpointMutex.Lock()
-	defer s.checkpointMutex.Unlock()
-	err := s.checkpointShards([]*shardState{state})
+	s.checkpointer.checkpointMutex.Lock()
+	defer s.checkpointer.checkpointMutex.Unlock()
+	err := s.checkpointer.checkpointShards([]*shardState{state})
 	for err == nil {
-		if catalog := s.Catalog(); !s.hasPendingDrop() {
-			return s.database.NewSnapshot(), slices.Clone(state.saved.applied), catalog, nil
+		if catalog := s.collectionSet.Catalog(); !s.catalogUpdater.hasPendingDrop() {
+			return s.tableStore.database.NewSnapshot(), slices.Clone(state.saved.applied), catalog, nil
 		}
-		err = s.finishPendingDrop()
+		err = s.catalogUpdater.finishPendingDrop()
 	}
 	return nil, nil, nil, err
 }
 
 // writeSnapshotRecords writes a header with catalog and the records that readKeyspace supplies.
-func (s *Store) writeSnapshotRecords(id shard.ID, catalog *schema.Catalog, destination io.Writer, readKeyspace func(keyspace, recordVisitor) error) error {
+func (s *snapshotter) writeSnapshotRecords(id shard.ID, catalog *schema.Catalog, destination io.Writer, readKeyspace func(keyspace, recordVisitor) error) error {
 	encoded, err := s.encodeHeader(catalog)
 	if err != nil {
 		return err
@@ -87,7 +98,7 @@ func (s *Store) writeSnapshotRecords(id shard.ID, catalog *schema.Catalog, desti
 // InstallSnapshot replaces a shard with the output of WriteSnapshot, and returns its version vector.
 // The replacement is atomic and durable. If the snapshot is damaged or truncated, nothing changes.
 // The caller must not serve the shard during the call. source may be the result of StageSnapshot for the shard.
-func (s *Store) InstallSnapshot(id shard.ID, source io.Reader) (stream.Vector, error) {
+func (s *snapshotter) InstallSnapshot(id shard.ID, source io.Reader) (stream.Vector, error) {
 	if staged, isStaged := source.(*StagedSnapshot); isStaged {
 		return staged.install()
 	}
@@ -108,14 +119,14 @@ type StagedSnapshot struct {
 }
 
 // StageSnapshot is the first half of InstallSnapshot, and changes nothing. The caller must close the result.
-func (s *Store) StageSnapshot(id shard.ID, source io.Reader) (*StagedSnapshot, error) {
+func (s *snapshotter) StageSnapshot(id shard.ID, source io.Reader) (*StagedSnapshot, error) {
 	state, err := s.beginShardCall(id)
 	if err != nil {
 		return nil, err
 	}
 	defer s.endCall()
 	defer s.throttle.Suspend()()
-	staged := &StagedSnapshot{shard: state, tables: tableWriter{store: s}}
+	staged := &StagedSnapshot{shard: state, tables: tableWriter{store: s.tableStore}}
 	if err := staged.writeTables(source); err != nil {
 		staged.tables.removeTables()
 		return nil, fmt.Errorf("stage snapshot of shard %d: %w", id, err)
@@ -177,14 +188,14 @@ func (t *StagedSnapshot) writeTables(source io.Reader) error {
 }
 
 // DropShard deletes everything of a shard, atomically and durably.
-func (s *Store) DropShard(id shard.ID) error {
+func (s *snapshotter) DropShard(id shard.ID) error {
 	state, err := s.beginShardCall(id)
 	if err != nil {
 		return err
 	}
 	defer s.endCall()
 	defer s.throttle.Suspend()()
-	tables := &tableWriter{store: s}
+	tables := &tableWriter{store: s.tableStore}
 	defer tables.removeTables()
 	for _, space := range listStoredKeyspaces() {
 		tables.clearKeyspace(space, id)
@@ -196,23 +207,23 @@ func (s *Store) DropShard(id shard.ID) error {
 }
 
 // replaceShard ingests tables that replace every keyspace of a shard, and rebuilds its memory.
-func (s *Store) replaceShard(state *shardState, tables *tableWriter) error {
-	bulk := s.collections.Load().beginBulkLoads()
+func (s *snapshotter) replaceShard(state *shardState, tables *tableWriter) error {
+	bulk := s.collectionSet.collections.Load().beginBulkLoads()
 	defer bulk.finish() // Without the locks, so that checkpoints go on.
-	s.checkpointMutex.Lock()
-	defer s.checkpointMutex.Unlock()
-	if err := s.saveCatalog(); err != nil {
+	s.checkpointer.checkpointMutex.Lock()
+	defer s.checkpointer.checkpointMutex.Unlock()
+	if err := s.checkpointer.saveCatalog(); err != nil {
 		return err
 	}
 	s.savedIndexes.discardOrWarn("a shard was installed or dropped")
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	if err := s.ingestTables(tables); err != nil {
+	if err := s.tableStore.ingestTables(tables); err != nil {
 		return err
 	}
 	if len(state.applied) > 0 {
 		s.lists.RemoveShard(state.id)
-		for _, collectionIndex := range s.listIndexes() {
+		for _, collectionIndex := range s.collectionSet.listIndexes() {
 			collectionIndex.RemoveShards(shard.SetOf(state.id))
 		}
 	}

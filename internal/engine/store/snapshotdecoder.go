@@ -140,7 +140,7 @@ func InspectSnapshot(id shard.ID, source io.Reader, asOf time.Time) (SnapshotSum
 // AdaptSnapshot copies another cluster's snapshot so that InstallSnapshot accepts it, and returns
 // its progress. Catalog versions of two clusters are not comparable, so the copy has this
 // store's catalog, which must have the snapshot's collections and fields under the same ids.
-func (s *Store) AdaptSnapshot(id shard.ID, source io.Reader, destination io.Writer) (*RestoredProgress, error) {
+func (s *snapshotter) AdaptSnapshot(id shard.ID, source io.Reader, destination io.Writer) (*RestoredProgress, error) {
 	decoder, err := openSnapshot(id, source)
 	if err == nil {
 		err = s.checkShardCount(decoder.header)
@@ -148,7 +148,7 @@ func (s *Store) AdaptSnapshot(id shard.ID, source io.Reader, destination io.Writ
 	if err != nil {
 		return nil, err
 	}
-	catalog := s.Catalog()
+	catalog := s.collectionSet.Catalog()
 	for _, foreign := range decoder.header.Catalog.ListCollections() {
 		if catalog.IsDeletedSince(foreign.ID, 0) {
 			return nil, fmt.Errorf("collection %q: %w", foreign.Name, ErrIncompatibleCatalog)

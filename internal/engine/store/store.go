@@ -19,13 +19,9 @@ import (
 	"log/slog"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/feeddb/feeddb/internal/base/codec"
-	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/identity"
 	"github.com/feeddb/feeddb/internal/engine/store/listcache"
@@ -111,52 +107,49 @@ func (o *Options) applyDefaults() {
 }
 
 // Store is the state of one node. It is safe for concurrent use.
+//
+// It consists of one part for each job, whose type explains it. The exported methods of the parts are the Store's.
+// A part calls only the parts above it that its type names. A shardState and savedIndexes can reach all of them.
 type Store struct {
-	options        Options
-	database       *pebble.DB
-	databaseConfig *pebble.Options
-	compactions    *compactionScheduler
-	shards         []*shardState // Indexed by shard.ID. A shard that the node does not hold is empty.
-	lists          *listcache.Cache
-	identityBudget identity.Budget
-	metrics        metrics
-	throttle       *concurrency.Throttle
-	writeTimes     writeTimes
-	removeTimes    removeTimes
-	postponement   postponement
-	erasure        erasureState
-	hiddenFilter   hiddenFilter
-	entityHasher   entityHasher
-	savedIndexes   savedIndexes
-	reservations   reservations
-	lateOps        lateOps
-	setSizes       *setSizes
+	storeState
+	collectionSet  // The current catalog and the indexes.
+	tableStore     // Pebble and its files.
+	checkpointer   // Saves of the write buffers.
+	catalogUpdater // New catalogs, and deleted collections.
+	reclaimer      // Horizons and sweeps.
+	eraser         // Shadowed records on the disk.
+	evictor        // Expired entities in the indexes.
+	expirer        // Expired entities on the disk.
+	applier        // Log entries and packs.
+	assessor       // Ops that are not logged yet.
+	entityReader   // Reads other than searches.
+	snapshotter    // Copies of whole shards.
 
-	catalogMutex sync.Mutex // Serializes the writers of collections.
-	collections  atomic.Pointer[collections]
-	// clearedVersion is the catalog version of the last deletion of a collection that every shard has dropped.
-	clearedVersion atomic.Uint64
+	closeOnce sync.Once
+}
 
-	highestEvictedAsOf atomic.Int64 // At least the evictedAsOf of every shard. It falls only once the indexes are complete again.
-	nextEviction       time.Time    // Only evictIfDue uses it.
-	clearer            atomic.Pointer[Clearer]
-	expiryMutex        sync.Mutex // Serializes the passes that free expired entities. It precedes every other lock.
-
-	checkpointMutex sync.Mutex      // Serializes every change to database.
-	packGate        sync.RWMutex    // Read-locked while a pack is applied, and locked while shards are frozen.
-	savedCatalog    *schema.Catalog // Guarded by checkpointMutex.
-	bufferedBytes   atomic.Int64    // Of the active and frozen changes of all shards.
-	stagingCount    atomic.Uint64
-
-	failure                      atomic.Pointer[error]
-	activeCallCount              atomic.Int64
-	checkpointSignal, idleSignal chan struct{}
-	sweepSignal                  chan struct{}
-	backgroundContext            context.Context
-	stopBackground               context.CancelFunc
-	background                   sync.WaitGroup
-	shutdown                     shutdown
-	closeOnce                    sync.Once
+// connectParts gives each part the shared state and the parts that it calls.
+func (s *Store) connectParts() {
+	state := &s.storeState
+	s.savedIndexes.store = s
+	s.collectionSet = collectionSet{storeState: state}
+	s.tableStore = tableStore{storeState: state, collectionSet: &s.collectionSet}
+	s.checkpointer = checkpointer{
+		storeState: state, collectionSet: &s.collectionSet, tableStore: &s.tableStore,
+		checkpointSignal: make(chan struct{}, 1), idleSignal: make(chan struct{}, 1), sweepSignal: make(chan struct{}, 1),
+	}
+	s.catalogUpdater = catalogUpdater{storeState: state, collectionSet: &s.collectionSet, tableStore: &s.tableStore, checkpointer: &s.checkpointer}
+	s.reclaimer = reclaimer{storeState: state, checkpointer: &s.checkpointer}
+	s.eraser = eraser{storeState: state, tableStore: &s.tableStore, checkpointer: &s.checkpointer}
+	s.evictor = evictor{storeState: state, collectionSet: &s.collectionSet}
+	s.expirer = expirer{storeState: state, collectionSet: &s.collectionSet, checkpointer: &s.checkpointer}
+	s.applier = applier{storeState: state, collectionSet: &s.collectionSet, checkpointer: &s.checkpointer}
+	s.assessor = assessor{
+		storeState: state, collectionSet: &s.collectionSet, tableStore: &s.tableStore,
+		reservations: reservations{byEntity: map[crdt.SeededHash]*reservation{}},
+	}
+	s.entityReader = entityReader{storeState: state, collectionSet: &s.collectionSet, catalogUpdater: &s.catalogUpdater}
+	s.snapshotter = snapshotter{storeState: state, collectionSet: &s.collectionSet, tableStore: &s.tableStore, checkpointer: &s.checkpointer, catalogUpdater: &s.catalogUpdater, eraser: &s.eraser}
 }
 
 // Open opens or creates the store in options.Directory, and loads or rebuilds the indexes.
@@ -165,22 +158,18 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open store: ShardCount %d is not between 1 and %d", options.ShardCount, shard.MaxCount)
 	}
 	options.applyDefaults()
-	s := &Store{
-		options:          options,
-		throttle:         newTableThrottle(),
-		lists:            listcache.New(int(options.ListCacheBytes)),
-		identityBudget:   identity.Budget{LimitBytes: options.IdentityCacheBytes, FilterLimitBytes: options.IdentityFilterBytes},
-		writeTimes:       newWriteTimes(options.WriteBufferBytes),
-		removeTimes:      removeTimes{bySet: newWriteTimes(options.WriteBufferBytes / 8)},
-		reservations:     reservations{byEntity: map[crdt.SeededHash]*reservation{}},
-		entityHasher:     entityHasher(shard.NewSecret()),
-		setSizes:         newSetSizes(),
-		shutdown:         shutdown{abandoned: make(chan struct{})},
-		checkpointSignal: make(chan struct{}, 1),
-		idleSignal:       make(chan struct{}, 1),
-		sweepSignal:      make(chan struct{}, 1),
-	}
-	s.savedIndexes.store = s
+	s := &Store{storeState: storeState{
+		options:        options,
+		throttle:       newTableThrottle(),
+		lists:          listcache.New(int(options.ListCacheBytes)),
+		identityBudget: identity.Budget{LimitBytes: options.IdentityCacheBytes, FilterLimitBytes: options.IdentityFilterBytes},
+		writeTimes:     newWriteTimes(options.WriteBufferBytes),
+		removeTimes:    removeTimes{bySet: newWriteTimes(options.WriteBufferBytes / 8)},
+		entityHasher:   entityHasher(shard.NewSecret()),
+		setSizes:       newSetSizes(),
+		lifetime:       lifetime{logger: options.Logger, shutdown: shutdown{abandoned: make(chan struct{})}},
+	}}
+	s.connectParts()
 	getBuildID()
 	s.backgroundContext, s.stopBackground = context.WithCancel(context.Background())
 	s.collections.Store(newUnindexedCollections(&schema.Catalog{}))
@@ -231,80 +220,4 @@ func (s *Store) releaseResources() (err error) {
 		}
 	}
 	return errors.Join(err, s.database.Close(), s.databaseConfig.Lock.Close())
-}
-
-// Err returns the failure that has stopped the store, or nil. After a failed read the state in
-// memory is not trusted, so every later call returns the same error.
-func (s *Store) Err() error {
-	if failure := s.failure.Load(); failure != nil {
-		return *failure
-	}
-	return nil
-}
-
-// recordFailure stops the store because of err, unless that is nil, and returns Err.
-func (s *Store) recordFailure(err error) error {
-	if err == nil {
-		return nil
-	}
-	failure := err
-	if pebble.IsCorruptionError(err) || errors.Is(err, codec.ErrMalformed) {
-		failure = fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	if s.failure.CompareAndSwap(nil, &failure) {
-		s.options.Logger.Error("store failed", "error", failure)
-	}
-	return s.Err()
-}
-
-// beginCall keeps the store open until endCall. Unlike a read lock, it may be nested.
-func (s *Store) beginCall() error {
-	s.activeCallCount.Add(1)
-	err := s.Err()
-	if err != nil {
-		s.endCall()
-	}
-	return err
-}
-
-func (s *Store) endCall() { s.activeCallCount.Add(-1) }
-
-// beginShardCall is beginCall for a call on one shard.
-func (s *Store) beginShardCall(id shard.ID) (*shardState, error) {
-	if err := s.checkShard(id); err != nil {
-		return nil, err
-	}
-	return s.shards[id], s.beginCall()
-}
-
-func (s *Store) checkShard(id shard.ID) error {
-	if int(id) >= len(s.shards) {
-		return fmt.Errorf("shard %d is not below the shard count %d", id, len(s.shards))
-	}
-	return nil
-}
-
-// runPeriodically runs task every second, until Close.
-func (s *Store) runPeriodically(name string, task func() error) {
-	for concurrency.WaitForTick(s.backgroundContext, time.Second) {
-		if err := task(); err != nil && s.Err() == nil {
-			s.options.Logger.Error("store task failed", "task", name, "error", err)
-		}
-	}
-}
-
-// runOnSignal runs task after each signal, until Close.
-func (s *Store) runOnSignal(signal <-chan struct{}, name string, task func() error) {
-	const retryDelay = time.Second
-	for {
-		select {
-		case <-s.backgroundContext.Done():
-			return
-		case <-signal:
-		}
-		if err := task(); err != nil && s.Err() == nil {
-			s.options.Logger.Error("store task failed", "task", name, "error", err)
-			concurrency.Sleep(s.backgroundContext, retryDelay)
-		}
-	}
 }

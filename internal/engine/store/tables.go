@@ -22,7 +22,7 @@ const (
 // tableWriter writes records, in the order of their keys, to tables in the staging directory.
 // After the first error its methods do nothing, and finishTable returns that error.
 type tableWriter struct {
-	store     *Store
+	store     *tableStore
 	paths     []string
 	table     *sstable.Writer // Nil between tables.
 	sizeBytes int             // Of the records in table.
@@ -124,7 +124,7 @@ func (w *tableWriter) removeTables() {
 
 // ingestTables adds the tables of writers to Pebble, atomically and durably. Their key ranges
 // must not overlap. The caller holds checkpointMutex.
-func (s *Store) ingestTables(writers ...*tableWriter) error {
+func (t *tableStore) ingestTables(writers ...*tableWriter) error {
 	var paths []string
 	for _, writer := range writers {
 		if err := writer.finishTable(); err != nil {
@@ -132,12 +132,12 @@ func (s *Store) ingestTables(writers ...*tableWriter) error {
 		}
 		paths = append(paths, writer.paths...)
 	}
-	if err := s.Err(); err != nil || len(paths) == 0 {
+	if err := t.Err(); err != nil || len(paths) == 0 {
 		return err
 	}
-	if err := s.database.Ingest(context.Background(), paths); err != nil {
+	if err := t.database.Ingest(context.Background(), paths); err != nil {
 		return fmt.Errorf("ingest %d tables: %w", len(paths), err)
 	}
-	s.compactions.UpdateGetAllowedWithoutPermission() // More tables may allow more compactions.
+	t.compactions.UpdateGetAllowedWithoutPermission() // More tables may allow more compactions.
 	return nil
 }

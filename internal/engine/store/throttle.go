@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// suspensionTime is how long Store.throttle stays off after checkpoints or compactions have fallen behind.
+	// suspensionTime is how long storeState.throttle stays off after checkpoints or compactions have fallen behind.
 	suspensionTime = 5 * time.Second
 	// maxThrottledSublevels is the number of checkpoints that may wait for a throttled compaction.
 	maxThrottledSublevels = 7
@@ -23,10 +23,10 @@ func newTableThrottle() *concurrency.Throttle {
 }
 
 // UseIdleTime saves a large write buffer before its time, and lets checkpoints and compactions run at full speed for duration.
-func (s *Store) UseIdleTime(duration time.Duration) {
-	s.throttle.SuspendFor(duration)
-	if s.bufferedBytes.Load() > s.getIdleBufferSize() {
-		concurrency.TrySend(s.idleSignal)
+func (c *checkpointer) UseIdleTime(duration time.Duration) {
+	c.throttle.SuspendFor(duration)
+	if c.bufferedBytes.Load() > c.getIdleBufferSize() {
+		concurrency.TrySend(c.idleSignal)
 	}
 }
 

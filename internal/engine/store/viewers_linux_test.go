@@ -108,7 +108,7 @@ func measureLaggingQueue(b *testing.B, storedPerBucket int) {
 	s, err := Open(Options{Directory: b.TempDir(), ShardCount: 1, Catalog: log.catalog, WriteBufferBytes: 16 << 20, IdentityCacheBytes: 8 << 20, IdentityFilterBytes: 40 << 20, BlockCacheBytes: 8 << 20})
 	assertion.RequireNoError(b, err)
 	defer s.Close()
-	tables, records, source := &tableWriter{store: s}, make([]byte, storedPerBucket*identity.RecordSize), rand.NewChaCha8([32]byte{})
+	tables, records, source := &tableWriter{store: &s.tableStore}, make([]byte, storedPerBucket*identity.RecordSize), rand.NewChaCha8([32]byte{})
 	defer s.throttle.Suspend()()
 	for bucket := identity.BucketAt(log.Epoch.Add(-workload.MaxQueueLag)); storedPerBucket > 0 && bucket < identity.BucketAt(log.Epoch); bucket++ {
 		_, _ = source.Read(records)

@@ -12,21 +12,21 @@ import (
 // The last of fields may be a vector, whose list is a vector.Vector with the padding of query.PadList, or empty.
 // It reuses the memory of the lists beyond len(lists). A deleted entity keeps its lists, and one that is unknown,
 // expired or purged gives query.ErrViewerNotFound. It calls beforeLoad if the lists are not cached.
-func (s *Store) ReadLists(collectionID schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error) {
-	if err := s.beginCall(); err != nil {
+func (r *entityReader) ReadLists(collectionID schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error) {
+	if err := r.beginCall(); err != nil {
 		return lists, err
 	}
-	defer s.endCall()
-	if !endsWithVector(s.Catalog().Collection(collectionID), fields) {
-		return s.readSetLists(collectionID, id, fields, lists, beforeLoad)
+	defer r.endCall()
+	if !endsWithVector(r.collectionSet.Catalog().Collection(collectionID), fields) {
+		return r.readSetLists(collectionID, id, fields, lists, beforeLoad)
 	}
 	start, last := len(lists), len(fields)-1
 	var err error
 	if last > 0 {
-		lists, err = s.readSetLists(collectionID, id, fields[:last], lists, beforeLoad)
+		lists, err = r.readSetLists(collectionID, id, fields[:last], lists, beforeLoad)
 	}
 	if err == nil {
-		lists, err = s.appendVectorList(lists, collectionID, id, fields[last])
+		lists, err = r.appendVectorList(lists, collectionID, id, fields[last])
 	}
 	if err != nil {
 		return lists[:start], err
@@ -43,8 +43,8 @@ func endsWithVector(collection *schema.Collection, fields []schema.FieldID) bool
 }
 
 // appendVectorList reads the index, which holds every register, so it needs neither the disk nor the list cache.
-func (s *Store) appendVectorList(lists []query.KeyList, collectionID schema.CollectionID, id []byte, field schema.FieldID) ([]query.KeyList, error) {
-	state, target, err := s.resolveEntity(collectionID, id)
+func (r *entityReader) appendVectorList(lists []query.KeyList, collectionID schema.CollectionID, id []byte, field schema.FieldID) ([]query.KeyList, error) {
+	state, target, err := r.collectionSet.resolveEntity(collectionID, id)
 	if err == nil {
 		err = target.checkField(field)
 	}
@@ -53,9 +53,9 @@ func (s *Store) appendVectorList(lists []query.KeyList, collectionID schema.Coll
 	}
 	state.mutex.lockToRead(target.key)
 	defer state.mutex.Unlock()
-	holder := target.findHolder(target.Retention.ComputeCutoff(s.options.Now()), true)
+	holder := target.findHolder(target.Retention.ComputeCutoff(r.options.Now()), true)
 	if holder == nil {
-		return lists, cmp.Or(s.Err(), query.ErrViewerNotFound)
+		return lists, cmp.Or(r.Err(), query.ErrViewerNotFound)
 	}
 	lists = listcache.AppendCopy(lists, nil)
 	added := &lists[len(lists)-1]

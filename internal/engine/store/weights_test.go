@@ -175,7 +175,7 @@ func TestFullWeightsTakeOnlyASet(t *testing.T) {
 	for kind, expected := range map[weights.Kind]bool{weights.KindIncrement: true, weights.KindInitial: true, weights.KindSet: false} {
 		h.store.setSizes.recordSize(entity, setSize{storedBytes: api.MaxEntitySetBytes, countedBytes: api.MaxEntitySetBytes})
 		var assessment Assessment // It is not released, because that would measure the real size.
-		if impact := assessment.assessOp(h.store, h.newWeightsOp(0, kind, "dogs").AppendTo(nil)); impact.ExceedsLimit != expected {
+		if impact := assessment.assessOp(&h.store.assessor, h.newWeightsOp(0, kind, "dogs").AppendTo(nil)); impact.ExceedsLimit != expected {
 			t.Errorf("kind %#x: impact = %+v, expected ExceedsLimit = %t", kind, impact, expected)
 		}
 	}
