@@ -38,7 +38,7 @@ func checkKeys(t *testing.T, path string, goType reflect.Type, schema *openapi3.
 	case schema == nil:
 		t.Errorf("openapi.yaml lacks %s", path)
 	case slices.Contains(ancestors, goType): // A filter contains filters.
-	case kind == reflect.Struct && len(schema.Value.OneOf) > 0: // The first alternative is the object.
+	case (kind == reflect.Struct || kind == reflect.Slice) && len(schema.Value.OneOf) > 0: // The first alternative is the object or the array.
 		checkKeys(t, path, goType, schema.Value.OneOf[0])
 	case kind == reflect.Pointer:
 		checkKeys(t, path, goType.Elem(), schema)
