@@ -108,6 +108,7 @@ func writeVectors(t testing.TB, path string, vectors [][]float32, views []int64)
 type recallFixture struct {
 	*fixture
 	vectorSet
+	adjustPlan func(*query.Plan) // Optional. It follows newPlan.
 }
 
 func newRecallFixture(t testing.TB, set vectorSet, options Options) recallFixture {
@@ -117,7 +118,7 @@ func newRecallFixture(t testing.TB, set vectorSet, options Options) recallFixtur
 			"embedding": {Type: "vector", Dimensions: setDimensions}, "views": {Type: "counter"}, "unused": {Type: "counter"}, "language": {Type: "keyword"}, "creator": {Type: "keyword"},
 		},
 		RankProfiles: map[string]api.RankProfile{"top": {Weights: map[string]float64{"views": 1}}, "flat": {Weights: map[string]float64{"unused": 1}}},
-	}, options), set}
+	}, options), set, nil}
 	f.index.BeginLoad()
 	for number, numbers := range set.items {
 		f.putItem(number, numbers)
@@ -155,6 +156,9 @@ func (f *recallFixture) newPlan(c recallCase, target int) *query.Plan {
 	}
 	if c.nicheBoost != 0 {
 		plan.Sources = []query.Source{{Condition: f.newInCondition("creator", "niche"), Boost: c.nicheBoost}, {}}
+	}
+	if f.adjustPlan != nil {
+		f.adjustPlan(plan)
 	}
 	return plan
 }
@@ -269,6 +273,61 @@ func TestUnpopularNeighboursAreFound(t *testing.T) {
 			t.Fatalf("the hits lack an item that has just got the target's vector; error %v", err)
 		}
 	}
+}
+
+func (f *recallFixture) checkRecall(c recallCase) {
+	f.Helper()
+	f.prepareCase(c)
+	if result := f.measureRecall(c); result.mean < 0.95 {
+		f.Errorf("%v has %+v, expected a recall of 0.95", c, result)
+	}
+}
+
+// Each language is a cluster. The lists nearest to the targets hold only items that match no source.
+func TestRecallOfASourceThatIsFarFromTheTarget(t *testing.T) {
+	t.Parallel()
+	set := drawVectorSet(45_000, 23, false)
+	centers := set.targets[:3]
+	set.targets = set.targets[3:]
+	for number, numbers := range slices.Concat(set.items, set.targets) {
+		center := centers[0]
+		if number < len(set.items) {
+			center = centers[number%3]
+		}
+		for index := range numbers {
+			numbers[index] += center[index]
+		}
+	}
+	f := newRecallFixture(t, set, Options{})
+	f.adjustPlan = func(plan *query.Plan) {
+		plan.Filters, plan.Sources = nil, []query.Source{{Condition: f.newInCondition("language", "1")}}
+	}
+	f.checkRecall(recallCase{"top", 1000, 20, 0})
+}
+
+func TestRecallOfAFilterThatRejectsTheFirstRanks(t *testing.T) {
+	t.Parallel()
+	set, random := drawVectorSet(120_000, 40, false), rand.New(rand.NewPCG(1, 1))
+	for number := range set.views {
+		set.views[number] = int64(math.Exp(2 + 2.2*random.NormFloat64()))
+	}
+	for _, numbers := range slices.Concat(set.items, set.targets) { // No list is much nearer than the others, so a probe adds little.
+		for index := range numbers {
+			numbers[index] = float32(random.NormFloat64())
+		}
+	}
+	f := newRecallFixture(t, set, Options{})
+	f.adjustPlan = func(plan *query.Plan) {
+		plan.Filters = []query.Condition{{Operator: query.OperatorRange, Field: f.findField("views"), Maximum: query.IntegerKey(2)}}
+	}
+	f.checkRecall(recallCase{"top", 11, 20, 0})
+}
+
+func TestRecallOfASingleHit(t *testing.T) {
+	t.Parallel()
+	f := newRecallFixture(t, drawVectorSet(45_000, 200, false), Options{})
+	f.checkRecall(recallCase{"top", 60, 1, 0})
+	f.checkRecall(recallCase{"flat", 1, 1, 0})
 }
 
 // BenchmarkSimilarity reports the time and the recall of searches with one core. A case with writes replaces one vector for each search, within that time.

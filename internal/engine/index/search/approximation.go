@@ -6,6 +6,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/engine/index/head"
 	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
 // A proof must allow every unread entity the cosine 1, and so reads hundreds of times as many entities as can matter.
@@ -21,6 +22,8 @@ const (
 	// minReadCount is the number of cosines up to which a search is exact.
 	minReadCount     = 2000
 	minCosineSamples = 256
+	// minSampledHits is the number of hits that a search needs to estimate its loss.
+	minSampledHits = 6
 	// neighbourCosine is that of a close neighbour. No probe finds one outside of a top tier, so the tier must not end where one could be a hit.
 	neighbourCosine = 0.85
 )
@@ -36,6 +39,15 @@ type approximation struct {
 	sample                    gainSample
 	rankCounts                *rankCounts
 	tail                      query.TailEstimate // Of the groups so far.
+}
+
+// raiseLimitForEstimates returns the number of hits to search for, of which the result is the first scope.Limit.
+func raiseLimitForEstimates(plan *query.Plan, scope *query.Scope) int {
+	mayEndEarly := plan.Similarity.IsSet() && !plan.Similarity.IsExact
+	if !mayEndEarly || plan.Caps.IsSet() || scope.HasTailBound { // The estimate of a tail is about the page's own last hit.
+		return scope.Limit
+	}
+	return max(scope.Limit, minSampledHits)
 }
 
 func (s *searcher) resetApproximation() {
@@ -139,10 +151,22 @@ func (s *searcher) isLossAcceptable(sample *gainSample) bool {
 	if readCount < minReadCount/2 { // The entities so far are of a few tied scores, or of sources with higher boosts.
 		return false
 	}
-	limit := maxLoss * float64(len(sample.gains))
+	limit, sampledCount := maxLoss*float64(len(sample.gains)), readCount
+	if slices.ContainsFunc(s.rowFilters, s.rejectsFirstRanks) { // Every unread rank may pass, although few of those so far have.
+		sampledCount = min(readCount, float64(s.approximation.readCount))
+	}
 	return sample.estimateLoss(unreadBound, limit, func(minBase float64) float64 {
-		return max(s.approximation.rankCounts.countFrom(s.view, minBase)/readCount-1, 0)
+		return max(s.approximation.rankCounts.countFrom(s.view, minBase)-readCount, 0) / sampledCount
 	}) <= limit
+}
+
+// rejectsFirstRanks reports whether filter is an upper limit of a value that rises with the base score, such as "under 500 views".
+func (s *searcher) rejectsFirstRanks(filter condition) bool {
+	profile, field := &s.plan.Profile, filter.field
+	isWeighted := slices.ContainsFunc(profile.Weights, func(weight schema.Weight) bool { return weight.Field == field.ID })
+	isTimeField := profile.HalfLife > 0 && profile.TimeField == field.ID
+	hasUpperLimit := filter.operator == query.OperatorRange && filter.maximum < math.MaxUint64
+	return hasUpperLimit && (field.Type == schema.TypeCounter || isWeighted || isTimeField)
 }
 
 // countReadRanks returns the number of ranks before the first unread one, whether or not they match.

@@ -44,6 +44,7 @@ type fileSearch struct {
 	matches, spareMatches []ivf.Match
 	matchedScan           *fileScan
 	scannedCount          int
+	sourceFilter          residualFilter
 }
 
 // fileScan reads the inverted file of one segment.
@@ -206,7 +207,7 @@ func (s *searcher) newFileScan(target *ranking.Segment) *fileScan {
 
 func (s *searcher) openFileScan(scan *fileScan) {
 	plan := scan.plan
-	if plan.isOpen = true; !s.planClauses(plan) {
+	if plan.isOpen = true; !s.planClauses(plan) || !s.planSourceClause(plan) {
 		return
 	}
 	hasAllRanks := func(listed *clause) bool {
@@ -216,11 +217,24 @@ func (s *searcher) openFileScan(scan *fileScan) {
 	scan.cursor = s.openCursor(&task{plan: plan, boost: s.sources.maxBoost})
 }
 
+// planSourceClause restricts a scan to the sources, unless one of them matches everything. It reports whether anything can still match.
+func (s *searcher) planSourceClause(plan *segmentPlan) bool {
+	f, sources := &s.files, s.sources.conditions
+	if !math.IsInf(s.sources.catchAllBoost, -1) {
+		return true
+	}
+	f.sourceFilter = f.sourceFilter[:0]
+	for index := range sources {
+		f.sourceFilter = append(f.sourceFilter, sources[index:index+1])
+	}
+	return s.planAlternatives(plan, f.sourceFilter)
+}
+
 // scanLists reads at least minCount entries of the lists. It evaluates candidates in rounds, because each raises the threshold for the next lists.
 func (s *searcher) scanLists(minCount int) {
 	f := &s.files
 	lists := s.takeBestLists()
-	for len(lists) > 0 && !s.timer.hasExpired && !s.hasScannedEnough(minCount) {
+	for len(lists) > 0 && !s.timer.hasExpired && (s.promisesHits(lists[0]) || !s.hasScannedEnough(minCount)) {
 		roundEnd, targetCount := f.scannedCount+f.scannedCount/8, max(2*s.estimateMissingCount(), maxBatchLength)
 		if !s.top.isFull() {
 			roundEnd = math.MaxInt
@@ -356,6 +370,17 @@ func keepListedMatches(matches []ivf.Match, bitmap []uint64) []ivf.Match {
 	return matches[:count]
 }
 
+// promisesHits reports whether several entries of a list score above the last hit, unless the filters reject them. Filters often
+// follow the clusters, and reject all of the nearest lists. That those have added no hits then says nothing about this one.
+func (s *searcher) promisesHits(list candidate) bool {
+	if s.files.isProbe() {
+		return false
+	}
+	return !slices.ContainsFunc(s.top.hits, func(kept hit) bool { return list.bound+kept.row.boost < s.top.minScore })
+}
+
+func (f *fileSearch) isProbe() bool { return !math.IsInf(f.unreadBound, 1) }
+
 // hasScannedEnough reports whether the later lists have added almost none of the hits. The fewer hits there are, the less that shows.
 func (s *searcher) hasScannedEnough(minCount int) bool {
 	f := &s.files
@@ -363,7 +388,7 @@ func (s *searcher) hasScannedEnough(minCount int) bool {
 		return false
 	}
 	sampleCount := s.top.limit
-	if isProbe := !math.IsInf(f.unreadBound, 1); !isProbe { // The hits of an earlier traversal say nothing about the lists.
+	if !f.isProbe() { // The hits of an earlier traversal say nothing about the lists.
 		sampleCount = max(s.countHitsAfter(0), min(sampleCount, 10))
 	}
 	growth := 1 + 13*math.Pow(float64(min(sampleCount, 50)), -0.7)

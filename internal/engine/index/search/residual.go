@@ -78,27 +78,32 @@ func (s *searcher) meetsCondition(c *condition, words []uint64, record entity.Re
 func (s *searcher) planResidualFilters(plan *segmentPlan) bool {
 	for _, filter := range s.residualFilters {
 		plan.pending |= checkFilters
-		if !s.isWorthAClause(plan, filter) {
-			continue
-		}
-		union := s.newClause(false)
-		for _, alternative := range filter {
-			switch listed := s.findListedCondition(plan, alternative); {
-			case listed.text != nil:
-				union.lists = appendShortestList(union.lists, plan, listed.text)
-			case listed.field.HasTerms():
-				s.finder.addTermLists(union, plan, listed)
-			default:
-				for bucket := range s.findBuckets(plan, listed) {
-					union.lists = append(union.lists, bucket.List())
-				}
-			}
-		}
-		if !plan.addClause(union) {
+		if !s.planAlternatives(plan, filter) {
 			return false
 		}
 	}
 	return true
+}
+
+// planAlternatives adds the clause of one filter, if it is worth one, and reports whether anything can still match.
+func (s *searcher) planAlternatives(plan *segmentPlan, filter residualFilter) bool {
+	if !s.isWorthAClause(plan, filter) {
+		return true
+	}
+	union := s.newClause(false)
+	for _, alternative := range filter {
+		switch listed := s.findListedCondition(plan, alternative); {
+		case listed.text != nil:
+			union.lists = appendShortestList(union.lists, plan, listed.text)
+		case listed.field.HasTerms():
+			s.finder.addTermLists(union, plan, listed)
+		default:
+			for bucket := range s.findBuckets(plan, listed) {
+				union.lists = append(union.lists, bucket.List())
+			}
+		}
+	}
+	return plan.addClause(union)
 }
 
 // appendShortestList appends the list of the rarest of words, which has at least one term, unless the segment lacks one of them.

@@ -74,7 +74,7 @@ var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
 func Run(store *entity.Store, order *ranking.Ranking, heads *head.Cache, plan *query.Plan, scope *query.Scope, hits *query.Hits) error {
 	s := searcherPool.Get().(*searcher)
 	defer searcherPool.Put(s)
-	s.store, s.ranking, s.scope, s.limit = store, order, scope, scope.Limit
+	s.store, s.ranking, s.scope, s.limit = store, order, scope, raiseLimitForEstimates(plan, scope)
 	for isFinal := false; !isFinal; {
 		s.layout, s.plan = store.Layout(), plan
 		if !s.hasPlanFields() {
@@ -88,6 +88,9 @@ func Run(store *entity.Store, order *ranking.Ranking, heads *head.Cache, plan *q
 		if s.timer.hasExpired {
 			return query.ErrDeadlineExceeded
 		}
+	}
+	if !plan.Caps.IsSet() {
+		s.top.hits = s.top.hits[:min(len(s.top.hits), scope.Limit)]
 	}
 	hits.IsApproximate, hits.Tail = s.approximation.isApplied, s.approximation.tail
 	return s.renderHits(hits)
