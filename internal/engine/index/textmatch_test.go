@@ -216,3 +216,21 @@ func TestFuzzyCaptionsBesideLongDescriptionsEqualBruteForce(t *testing.T) {
 		}
 	}
 }
+
+func TestDrawWithARareTypoReadsFewRows(t *testing.T) {
+	t.Parallel()
+	const entityCount, matchCount = 20_000, 10
+	f := newCaptionFixture(t, true, entityCount, func(number int) string {
+		if number%(entityCount/matchCount) == 0 {
+			return "funny piano"
+		}
+		return "funny cats"
+	})
+	for text, expectedCount := range map[string]int{"paino": matchCount, "fnuny pi": matchCount, "guitar": 0} {
+		plan, hits := f.newFuzzyPlan(text, query.TextMatch{Prefix: true, Typos: true, Weight: 20}), new(query.Hits)
+		plan.Draw = query.Draw{Count: 2 * matchCount, MaxPriority: 1, ReplacesSearch: true}
+		if err := f.index.Search(plan, f.newScope(0), hits); err != nil || hits.Count != expectedCount || hits.Candidates > entityCount/100 {
+			t.Errorf("the draw for %q has %d hits of %d candidates and the error %v, expected %d hits of at most %d", text, hits.Count, hits.Candidates, err, expectedCount, entityCount/100)
+		}
+	}
+}

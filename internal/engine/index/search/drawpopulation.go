@@ -13,7 +13,7 @@ import (
 )
 
 // population lists a superset of the pool of a draw, with one current entry for each entity. For each segment it takes the
-// posting lists of the most selective condition, without reading or intersecting them.
+// posting lists of the most selective condition, without reading or intersecting them, or the matches of a rare query.TextMatch.
 type population struct {
 	runs        []entryRun
 	entryCount  int
@@ -105,6 +105,31 @@ func (d *drawer) findShortestLists(target *ranking.Segment) {
 			d.proposeFilter(target, filter)
 		}
 	}
+	if d.words.isActive() && d.shortest.count > 0 {
+		d.proposeWordMatches(target)
+	}
+}
+
+// maxListedShare is the share of a segment up to which a draw lists the matches of a query.TextMatch. Above it, a few texts yield one.
+const maxListedShare = 1.0 / 64
+
+// proposeWordMatches proposes the ranks that the clauses of a query.TextMatch leave, since its words may require no term.
+func (d *drawer) proposeWordMatches(target *ranking.Segment) {
+	d.resetTraversal()
+	plan, start := d.newPlan(target, 0), len(d.union)
+	if d.planText(plan) {
+		if plan.matchRate > maxListedShare || plan.matchRate*float64(target.Len()) >= float64(d.shortest.count) {
+			return
+		}
+		for reader := d.openCursor(&task{plan: plan}); reader.nextRank < plan.rankCount && !d.timer.hasExpired; {
+			ranks, nanoseconds := reader.readChunk(&d.scratch)
+			d.timer.chargeTime(nanoseconds)
+			d.union = append(d.union, ranks...)
+		}
+	}
+	d.proposed.reset()
+	d.proposed.add(d.union[start:])
+	d.keepIfShorter()
 }
 
 // minPostingsPerLookup keeps a draw from looking up long lists of keys, such as a viewer's follows, to shorten a list that is short.
