@@ -20,6 +20,9 @@ const (
 	// batchLength is the number of entities whose cache misses are overlapped.
 	batchLength     = 64
 	maxMovedEntries = 1 << 14
+	// maxConcurrentSegments bounds the parts in progress by the weight of that many segments of the largest size, which follows
+	// the memory limit. With a part for each of many processors, the temporary memory would be that of the whole index.
+	maxConcurrentSegments = 6
 )
 
 // Build adds the existing entities, on all processors.
@@ -279,15 +282,24 @@ func (b *build) forEachPart(parts []*buildPart, process func(*buildPart)) {
 		return
 	}
 	var group errgroup.Group
-	limit := b.parallelism
-	if limit > 1 {
-		limit++ // The first part is small. In a turn of its own, it would leave the other processors idle during the last part.
-	}
-	group.SetLimit(limit)
+	group.SetLimit(b.countConcurrentParts(parts))
 	for _, part := range parts {
 		group.Go(func() error { process(part); return nil })
 	}
 	_ = group.Wait() // No function returns an error.
+}
+
+// countConcurrentParts returns the number of parts that are processed at a time.
+func (b *build) countConcurrentParts(parts []*buildPart) int {
+	if b.parallelism == 1 {
+		return 1
+	}
+	largestWeight := 1
+	for _, part := range parts {
+		largestWeight = max(largestWeight, part.output.weight)
+	}
+	// The first part is small. In a turn of its own, it would leave the other processors idle during the last part.
+	return min(b.parallelism+1, max(maxConcurrentSegments*b.group.maxSegmentWeight/largestWeight, 1))
 }
 
 // indexPart builds the inverted index of a part and computes its sum limits.

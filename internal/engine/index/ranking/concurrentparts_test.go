@@ -1,0 +1,31 @@
+package ranking
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+)
+
+func TestBuildBoundsTheWeightOfConcurrentParts(t *testing.T) {
+	const maxSegmentWeight, processorCount = 1000, 32
+	for partWeight, expectedCount := range map[int]int64{maxSegmentWeight: 6, maxSegmentWeight / 2: 12, 10: processorCount + 1, 10 * maxSegmentWeight: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			b := &build{Ranking: &Ranking{group: NewGroup(maxSegmentWeight)}, parallelism: processorCount}
+			var parts []*buildPart
+			for range 2 * processorCount {
+				parts = append(parts, &buildPart{output: &Segment{weight: partWeight}})
+			}
+			var startedCount atomic.Int64
+			released := make(chan struct{})
+			go b.forEachPart(parts, func(*buildPart) {
+				startedCount.Add(1)
+				<-released
+			})
+			synctest.Wait()
+			if actualCount := startedCount.Load(); actualCount != expectedCount {
+				t.Errorf("%d parts of weight %d are in progress, expected %d", actualCount, partWeight, expectedCount)
+			}
+			close(released)
+		})
+	}
+}
