@@ -7,6 +7,16 @@ Its host took 1.6 to 2.8 of its 4 cores, but over one was idle.
 In a profile of 4 s the process ran for 0.64 s, of which 0.44 were in the scheduler, and at most 0.12 in the checkpoint's own work. 52 checkpoints had taken 1,682 s.
 Suspending the throttle removed its sleeps, but not those yields.
 
-**Fix.** While an apply waits for a checkpoint, the process yields at most once in 5 ms (`concurrency.LimitYields`). Queries on such a node can wait that long for a processor.
+**Fix.** Once no apply has ended for 250 ms while one runs, the process limits its yields for 2 s: one goroutine yields at a time, and the next after four times its duration, from 2 to 20 ms.
+Queries on such a node can wait that long for a processor. A merge of packs does not trigger the limit.
 
-**Test.** `TestLimitYieldsDefersAllButOneYieldOfEachGap` checks the limit. The slow yields were not reproduced on one machine, and no run at full size has followed, so the gain is unmeasured.
+A first fix, "Limit yields while an apply waits for a checkpoint", hardly helped. Applies also wait for the builds of the index, and its gap of 5 ms included the yield itself.
+
+| Loading 4 million items on one node a region; one run each, two at a time on nine busy cores | Time |
+|---|---|
+| Ordinary yields | 45 s |
+| Each yield also sleeps for 3 ms | Not done after 170 s |
+| With the first fix | Not done after 170 s |
+| With this fix | 73 s |
+
+**Test.** `TestSlowYieldsDoNotStarveWorkThatUrgentWorkWaitsFor` checks the limiter on a simulated clock. No run at full size has followed.

@@ -9,20 +9,14 @@ import (
 	"time"
 )
 
-const (
-	// pollInterval is about the longest time for which yielding goroutines keep the network from being polled.
-	pollInterval       = time.Millisecond
-	minLimitedYieldGap = 5 * time.Millisecond
-)
+// pollInterval is about the longest time for which yielding goroutines keep the network from being polled.
+const pollInterval = time.Millisecond
 
 var (
 	processStart = time.Now()
 	nextPollAt   atomic.Int64 // Nanoseconds since processStart.
 	pollMutex    sync.Mutex   // Guards the use of the pipe.
 	getPollPipe  = sync.OnceValues(openPollPipe)
-
-	yieldLimitCount    atomic.Int32
-	nextLimitedYieldAt atomic.Int64 // Nanoseconds since processStart.
 )
 
 // Yield lets other threads and goroutines run, including those whose sockets have become readable.
@@ -32,27 +26,16 @@ var (
 // that has yielded is. With background work on every processor, a request would wait 10 ms or more to be noticed.
 // A woken thread can also wait for the kernel's next tick, up to 4 ms, behind one that never blocks.
 func Yield() {
-	if isYieldDeferred() {
+	start := readClock()
+	isLimited := yieldLimit.isActive(start)
+	if isLimited && !yieldLimit.beginYield(start) {
 		return
 	}
 	yieldCore()
 	YieldProcessor()
-}
-
-// LimitYields makes Yield do nothing for minLimitedYieldGap after each yield of any goroutine, until resume is called.
-// It is for a caller that is blocked by background work. On a virtual machine whose host is busy, a yield can take
-// milliseconds, because it wakes another thread. Work that yields every 200 µs then hardly advances.
-func LimitYields() (resume func()) {
-	yieldLimitCount.Add(1)
-	return func() { yieldLimitCount.Add(-1) }
-}
-
-func isYieldDeferred() bool {
-	if yieldLimitCount.Load() == 0 {
-		return false
+	if isLimited {
+		yieldLimit.endYield(start, readClock())
 	}
-	now, dueAt := int64(time.Since(processStart)), nextLimitedYieldAt.Load()
-	return now < dueAt || !nextLimitedYieldAt.CompareAndSwap(dueAt, now+int64(minLimitedYieldGap))
 }
 
 // YieldProcessor is Yield for a goroutine that does foreground work, and so keeps its core from other processes.

@@ -51,17 +51,3 @@ func BenchmarkWakeup(b *testing.B) {
 	b.Run("Gosched", func(b *testing.B) { measureWakeups(b, runtime.Gosched, b.Loop) })
 	b.Run("Yield", func(b *testing.B) { measureWakeups(b, Yield, b.Loop) })
 }
-
-func TestLimitYieldsDefersAllButOneYieldOfEachGap(t *testing.T) {
-	resume, start, yieldCount := LimitYields(), time.Now(), 0
-	for range 1000 {
-		if !isYieldDeferred() {
-			yieldCount++
-		}
-	}
-	maxYieldCount := 1 + int(time.Since(start)/minLimitedYieldGap)
-	resume()
-	if yieldCount > maxYieldCount || isYieldDeferred() {
-		t.Errorf("%d of 1000 calls yielded, expected at most %d, and no limit after resume", yieldCount, maxYieldCount)
-	}
-}

@@ -56,6 +56,8 @@ func (a *applier) Apply(entries []stream.Entry) error {
 		return err
 	}
 	defer a.endCall()
+	concurrency.BeginUrgentWork()
+	defer concurrency.EndUrgentWork()
 	if err := a.checkpointer.limitBufferedBytes(entryStallFactor); err != nil {
 		return err
 	}

@@ -88,7 +88,6 @@ func (c *checkpointer) limitBufferedBytes(stallFactor float64) error {
 	switch stallSize := int64(stallFactor * float64(c.options.WriteBufferBytes)); {
 	case size > stallSize:
 		c.metrics.stallCount.Add(1)
-		defer concurrency.LimitYields()()
 		return c.checkpointIfLarger(stallSize)
 	case size > fullSize:
 		concurrency.TrySend(c.checkpointSignal)
