@@ -28,6 +28,14 @@ const (
 	neighbourCosine = 0.85
 )
 
+// A bound that must hold for every unread entity can be far above what any of them scores. approximator replaces it with
+// an estimate: of the gains of similarity (above), of the inverted files' yield (invertedfiles.go), or of the final threshold (headestimate.go).
+type approximator struct {
+	traverser
+
+	thresholdEstimate thresholdEstimate
+}
+
 // approximation is the part of a searcher that decides when a search with a similarity ends without a proof.
 type approximation struct {
 	isAllowed, isApplied bool
@@ -50,7 +58,7 @@ func raiseLimitForEstimates(plan *query.Plan, scope *query.Scope) int {
 	return max(scope.Limit, minSampledHits)
 }
 
-func (s *searcher) resetApproximation() {
+func (s *approximator) resetApproximation() {
 	s.approximation = approximation{
 		isAllowed: s.similarity.hasTarget() && !s.plan.Similarity.IsExact, nextCheckCount: math.MaxInt,
 		sample: gainSample{gains: s.approximation.sample.gains}, rankCounts: s.approximation.rankCounts,
@@ -58,7 +66,7 @@ func (s *searcher) resetApproximation() {
 }
 
 // beginApproximation follows the beginTraversal of a group.
-func (s *searcher) beginApproximation() {
+func (s *approximator) beginApproximation() {
 	a := &s.approximation
 	if !a.isAllowed {
 		return
@@ -89,7 +97,7 @@ func (a *approximation) beginCheck() bool {
 
 // shortenTraversal ends the current group's traversal, or leaves its rest to the inverted files, if it may.
 // Every candidate that has been proposed must have been evaluated.
-func (s *searcher) shortenTraversal() {
+func (s *approximator) shortenTraversal() {
 	switch {
 	case !s.approximation.beginCheck() || !s.top.isFull() || s.mayBoostAlone(0):
 	case s.isLossAcceptable(s.sampleHits()):
@@ -102,7 +110,7 @@ func (s *searcher) shortenTraversal() {
 }
 
 // mayEndByEstimate is the test of shortenTraversal for the proposals of searchHeadByEstimate.
-func (s *searcher) mayEndByEstimate() bool {
+func (s *approximator) mayEndByEstimate() bool {
 	a := &s.approximation
 	if !a.isCheckDue() || !a.beginCheck() || s.mayBoostAlone(0) {
 		return false
@@ -128,7 +136,7 @@ func estimateBaseScore(run *head.Run, index int) float64 {
 	return run.Bound(index) - float64(run.Slacks[index])
 }
 
-func (s *searcher) resetSample(minScore float64) *gainSample {
+func (s *approximator) resetSample(minScore float64) *gainSample {
 	a := &s.approximation
 	a.sample = gainSample{
 		gains: a.sample.gains[:0], minScore: minScore, maxGain: s.sources.maxBoost + s.maxBonus, deviation: s.similarity.weight * a.cosines.getDeviation(),
@@ -136,7 +144,7 @@ func (s *searcher) resetSample(minScore float64) *gainSample {
 	return &a.sample
 }
 
-func (s *searcher) sampleHits() *gainSample {
+func (s *approximator) sampleHits() *gainSample {
 	sample := s.resetSample(s.top.minScore)
 	for _, kept := range s.top.hits {
 		sample.gains = append(sample.gains, kept.score-kept.row.baseScore)
@@ -145,7 +153,7 @@ func (s *searcher) sampleHits() *gainSample {
 }
 
 // isLossAcceptable reports whether the traversal has probably found all but maxLoss of its hits.
-func (s *searcher) isLossAcceptable(sample *gainSample) bool {
+func (s *approximator) isLossAcceptable(sample *gainSample) bool {
 	unreadBound, _ := s.findUnreadBounds()
 	readCount := float64(s.countReadRanks(unreadBound))
 	if readCount < minReadCount/2 { // The entities so far are of a few tied scores, or of sources with higher boosts.
@@ -161,7 +169,7 @@ func (s *searcher) isLossAcceptable(sample *gainSample) bool {
 }
 
 // rejectsFirstRanks reports whether filter is an upper limit of a value that rises with the base score, such as "under 500 views".
-func (s *searcher) rejectsFirstRanks(filter condition) bool {
+func (s *approximator) rejectsFirstRanks(filter condition) bool {
 	profile, field := &s.plan.Profile, filter.field
 	isWeighted := slices.ContainsFunc(profile.Weights, func(weight schema.Weight) bool { return weight.Field == field.ID })
 	isTimeField := profile.HalfLife > 0 && profile.TimeField == field.ID
@@ -170,7 +178,7 @@ func (s *searcher) rejectsFirstRanks(filter condition) bool {
 }
 
 // countReadRanks returns the number of ranks before the first unread one, whether or not they match.
-func (s *searcher) countReadRanks(unreadBound float64) int {
+func (s *approximator) countReadRanks(unreadBound float64) int {
 	count := s.view.CountBoundsFrom(math.Nextafter(unreadBound, math.Inf(1)))
 	if s.head != nil && !s.hasLeftHead && s.baseScan.depth > 0 { // The lower ranks of a segment share one bound, but a head has them in order.
 		last := s.head.Origins[s.baseScan.depth-1]
@@ -180,7 +188,7 @@ func (s *searcher) countReadRanks(unreadBound float64) int {
 }
 
 // dropRankedTasks ends the traversal, but for the head's copy of the memtables: no inverted file has their entities.
-func (s *searcher) dropRankedTasks() {
+func (s *approximator) dropRankedTasks() {
 	a := &s.approximation
 	unreadBound, _ := s.findUnreadBounds()
 	a.isApplied, a.nextCheckCount, a.readRankCount = true, math.MaxInt, s.countReadRanks(unreadBound)
@@ -191,13 +199,13 @@ func (s *searcher) dropRankedTasks() {
 }
 
 // mayBoostAlone reports whether an unread entity can enter the result with a cosine of that many standard deviations above the mean.
-func (s *searcher) mayBoostAlone(deviations float64) bool {
+func (s *approximator) mayBoostAlone(deviations float64) bool {
 	cosines := &s.approximation.cosines
 	return s.similarity.lowerBound(s.queue[0].bound, cosines.getMean()+deviations*cosines.getDeviation()) >= s.top.threshold
 }
 
 // findUnreadBounds returns the highest base score and the highest boost of the unread entities that may enter the result.
-func (s *searcher) findUnreadBounds() (baseScore, highestBoost float64) {
+func (s *approximator) findUnreadBounds() (baseScore, highestBoost float64) {
 	baseScore, highestBoost = math.Inf(-1), math.Inf(-1)
 	for _, queued := range s.queue {
 		boost := s.sources.maxBoost
@@ -212,7 +220,7 @@ func (s *searcher) findUnreadBounds() (baseScore, highestBoost float64) {
 }
 
 // estimateTail follows the traversal of a group in a top tier. It adds what the entities that the tier lacks would change.
-func (s *searcher) estimateTail() {
+func (s *approximator) estimateTail() {
 	a, m, tailBound := &s.approximation, &s.similarity, s.scope.TailBound
 	if !a.isAllowed || !s.scope.HasTailBound || tailBound+s.sources.maxBoost < s.top.threshold {
 		return

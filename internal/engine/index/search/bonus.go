@@ -1,10 +1,10 @@
 package search
 
 // hasBonus reports whether the rows of the search need computeBonus.
-func (s *searcher) hasBonus() bool { return s.maxBonus > 0 }
+func (s *searchState) hasBonus() bool { return s.maxBonus > 0 }
 
 // computeBonus returns the bonus of a row that has passed all checks. Its magnitude is at most maxBonus.
-func (s *searcher) computeBonus(row *scoredRow) (bonus float64) {
+func (s *rowEvaluator) computeBonus(row *scoredRow) (bonus float64) {
 	if s.similarity.hasTarget() {
 		bonus += float64(s.similarity.weight * row.cosine) // The conversion forbids a fused multiply-add.
 	}
@@ -15,7 +15,7 @@ func (s *searcher) computeBonus(row *scoredRow) (bonus float64) {
 }
 
 // insertWithBonus is the end of evaluateRows for a search with a bonus. Its result is that of topHits.insert.
-func (s *searcher) insertWithBonus(top *topHits, row *scoredRow) (unused *scoredRow) {
+func (s *rowEvaluator) insertWithBonus(top *topHits, row *scoredRow) (unused *scoredRow) {
 	if s.similarity.hasTarget() && !s.passesCosine(top, row) {
 		return row
 	}

@@ -8,6 +8,27 @@ import (
 	"github.com/feeddb/feeddb/internal/model/query"
 )
 
+// Filters differ in what a test costs: some need only a candidate's row, and others its record.
+// filterChecker resolves the plan's filters once, and separates them by that cost.
+type filterChecker struct {
+	textMatcher
+
+	rowFilters, recordFilters []condition
+	residualFilters           []residualFilter
+	counters                  counterFilters // Of rowFilters.
+	listed                    listedFilter
+	exclusions                exclusionSet
+	requiredTerms             []uint64 // Dictionary keys that every match has.
+}
+
+// resetRequiredTerms follows prepareText.
+func (s *filterChecker) resetRequiredTerms() {
+	s.requiredTerms = s.requiredTerms[:0]
+	for _, term := range s.text.Terms {
+		s.requiredTerms = append(s.requiredTerms, entity.TermKey(entity.TextField, term))
+	}
+}
+
 // condition is a source or filter whose field and keys are resolved.
 type condition struct {
 	field            *entity.Field
@@ -18,7 +39,7 @@ type condition struct {
 	text             *text.Query // Of a source with query.OperatorText.
 }
 
-func (s *searcher) resolveCondition(planned *query.Condition, boost float64) condition {
+func (s *filterChecker) resolveCondition(planned *query.Condition, boost float64) condition {
 	resolved := condition{
 		field: &s.layout.Fields[planned.Field], operator: planned.Operator, keys: s.scope.ResolveKeys(planned),
 		minimum: planned.Minimum, maximum: planned.Maximum, boost: boost,
@@ -36,7 +57,7 @@ func (c *condition) matchesNothing() bool {
 }
 
 // prepareFilters reports whether every filter can match.
-func (s *searcher) prepareFilters() bool {
+func (s *filterChecker) prepareFilters() bool {
 	s.rowFilters, s.recordFilters, s.residualFilters = s.rowFilters[:0], s.recordFilters[:0], nil
 	for index := range s.plan.Filters {
 		switch planned := &s.plan.Filters[index]; planned.Operator {
@@ -74,7 +95,7 @@ func (s *searcher) prepareFilters() bool {
 }
 
 // addRowFilter intersects ranges on one field, because each half of a narrow window is wide.
-func (s *searcher) addRowFilter(added condition) *condition {
+func (s *filterChecker) addRowFilter(added condition) *condition {
 	for index := range s.rowFilters {
 		if filter := &s.rowFilters[index]; filter.field == added.field && filter.operator == query.OperatorRange && added.operator == query.OperatorRange {
 			filter.minimum, filter.maximum = max(filter.minimum, added.minimum), min(filter.maximum, added.maximum)

@@ -7,7 +7,7 @@ import (
 // One search in costSampleInterval tells the segments what they cost it, which drives their compactions.
 const costSampleInterval = 32
 
-func (s *searcher) reportVisits() {
+func (s *traverser) reportVisits() {
 	for _, plan := range s.plans.allocated() {
 		if plan.isOpen {
 			plan.segment.AddVisitCost(costSampleInterval * (segmentNanoseconds + plan.lookupCount*lookupNanoseconds))
@@ -16,7 +16,7 @@ func (s *searcher) reportVisits() {
 }
 
 // findSource returns the segment and rank of a candidate, or nil if it comes from a memtable.
-func (s *searcher) findSource(candidate candidate) (*ranking.Segment, uint32) {
+func (s *traverser) findSource(candidate candidate) (*ranking.Segment, uint32) {
 	switch cursor := s.getCursor(candidate); {
 	case cursor.run == nil:
 		return cursor.segment, candidate.rank
@@ -30,7 +30,7 @@ func (s *searcher) findSource(candidate candidate) (*ranking.Segment, uint32) {
 
 // reportCandidate charges a candidate to its segment if a rebuilt segment would not have proposed it.
 // row is nil for an outdated entry.
-func (s *searcher) reportCandidate(candidate candidate, row *scoredRow) {
+func (s *traverser) reportCandidate(candidate candidate, row *scoredRow) {
 	source, rank := s.findSource(candidate)
 	if source == nil {
 		return

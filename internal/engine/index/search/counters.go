@@ -97,7 +97,7 @@ func (f *counterFilters) isScanDue(nanoseconds int) bool {
 }
 
 // scanCounters completes a search, whatever it has read so far.
-func (s *searcher) scanCounters() {
+func (s *traverser) scanCounters() {
 	s.visitCounterSlots(func(slots []entity.Slot) {
 		for _, slot := range slots {
 			s.addSlot(slot)
@@ -107,7 +107,7 @@ func (s *searcher) scanCounters() {
 }
 
 // visitCounterSlots passes all slots that the bitmaps select to visit.
-func (s *searcher) visitCounterSlots(visit func(slots []entity.Slot)) {
+func (s *traverser) visitCounterSlots(visit func(slots []entity.Slot)) {
 	selector, slotCount := &s.counters.selector, s.store.SlotCount()
 	var selected entity.GroupBitmap
 	for first := entity.Slot(0); first < slotCount && !s.timer.chargeTime(groupNanoseconds); first += entity.GroupSlots {

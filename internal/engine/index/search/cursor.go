@@ -51,7 +51,7 @@ type cursor struct {
 }
 
 // openCursor returns the cursor of a task that has a plan.
-func (s *searcher) openCursor(task *task) *cursor {
+func (s *segmentPlanner) openCursor(task *task) *cursor {
 	plan, opened := task.plan, s.cursors.allocate()
 	*opened = cursor{
 		plan: plan, segment: plan.segment, boost: task.boost, index: uint32(s.cursors.usedCount - 1),

@@ -1,16 +1,58 @@
 package search
 
 import (
-	"bytes"
 	"math"
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
+	"github.com/feeddb/feeddb/internal/engine/index/head"
 	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
 // maxBatchLength is the number of candidates whose cache misses are overlapped.
 const maxBatchLength = 64
+
+// An entity may have changed since it was indexed. So rowEvaluator copies the current rows of a batch of candidates,
+// and filters and scores each from that copy. Only it turns a candidate into a hit.
+type rowEvaluator struct {
+	sourceClassifier
+
+	accepted        slotSet
+	candidateCount  int
+	rejectedCount   int // Of the candidates, by rowFilters.
+	usedRecordBytes int // An estimate of the prefix of a record that the search reads.
+	buffer          []byte
+	slots           []entity.Slot // Of the batch that is being evaluated.
+	rowBatch
+
+	// Later layers set these. The cosine of a row depends on them, and is recorded in them.
+	headDefinition head.Definition
+	approximation  approximation
+	files          fileSearch
+}
+
+// resetEvaluation follows prepareText.
+func (s *rowEvaluator) resetEvaluation() {
+	s.usedRecordBytes = s.estimateUsedRecordBytes()
+	s.accepted.reset(s.limit)
+	s.resetRows(s.layout, &s.scorer)
+	s.slots, s.candidateCount, s.rejectedCount = s.slots[:0], 0, 0
+}
+
+// estimateUsedRecordBytes relies on records starting with the id and the keywords.
+func (s *rowEvaluator) estimateUsedRecordBytes() int {
+	if s.plan.Similarity.IsSet() {
+		return entity.TypicalRecordBytes + s.plan.Similarity.Dimensions
+	}
+	isLong := func(id schema.FieldID) bool {
+		return s.layout.Fields[id].Type == schema.TypeText || s.layout.Fields[id].Type == schema.TypeJSON
+	}
+	if s.text.NeedsVerification() || s.words.isActive() || slices.ContainsFunc(s.plan.Fields, isLong) {
+		return entity.TypicalRecordBytes
+	}
+	return 32
+}
 
 // checks is the set of conditions that the index has not proven for a candidate.
 type checks uint8
@@ -44,7 +86,7 @@ type scoredRow struct {
 }
 
 // readMatchingRow is readRow, but also returns nil for a row that fails a filter on a fixed-width field.
-func (s *searcher) readMatchingRow(slot entity.Slot) *scoredRow {
+func (s *rowEvaluator) readMatchingRow(slot entity.Slot) *scoredRow {
 	row := s.readRow(slot)
 	for index := 0; index < len(s.rowFilters) && row != nil; index++ {
 		if !s.rowFilters[index].matchesWords(row.Words) {
@@ -57,7 +99,7 @@ func (s *searcher) readMatchingRow(slot entity.Slot) *scoredRow {
 }
 
 // evaluateRows empties the batch, and adds the rows that belong there to the result.
-func (s *searcher) evaluateRows() {
+func (s *rowEvaluator) evaluateRows() {
 	rows := s.takeRows(s.top.threshold)
 	for _, row := range rows {
 		if row.template == nil || row.pending != 0 {
@@ -88,14 +130,14 @@ func (s *searcher) evaluateRows() {
 	}
 }
 
-func (s *searcher) containsID(row *entity.Row) bool {
+func (s *rowEvaluator) containsID(row *entity.Row) bool {
 	if s.isComposed {
 		return slices.ContainsFunc(s.groupOrder, func(index int) bool { return s.groups[index].top.containsID(row) })
 	}
 	return s.top.containsID(row)
 }
 
-func (s *searcher) passesChecks(row *scoredRow) bool {
+func (s *rowEvaluator) passesChecks(row *scoredRow) bool {
 	record := s.store.Record(row.Record)
 	if row.pending&checkID != 0 && (s.exclusions.isExcluded(row.IDKey) || s.containsID(&row.Row)) {
 		return false
@@ -128,14 +170,4 @@ func (s *searcher) passesChecks(row *scoredRow) bool {
 		return s.analyzer.Matches(&s.text, s.buffer)
 	}
 	return s.analyzer.ContainsPhrases(&s.text, s.buffer)
-}
-
-// isInPage reports whether a row with score belongs to no earlier page.
-func (s *searcher) isInPage(score float64, row *scoredRow) bool {
-	return s.plan.PageAfter == nil || s.isAfterCursor(score, row.Record)
-}
-
-func (s *searcher) isAfterCursor(score float64, record entity.Reference) bool {
-	cursor := s.plan.PageAfter
-	return score < cursor.Score || (score == cursor.Score && bytes.Compare(s.store.Record(record).ID(), cursor.ID) > 0)
 }

@@ -21,7 +21,7 @@ type exclusionSet struct {
 	isListed []bool
 }
 
-func (s *searcher) prepareExclusions() {
+func (s *filterChecker) prepareExclusions() {
 	e := &s.exclusions
 	*e = exclusionSet{shards: &s.scope.Shards, shardCount: s.store.ShardCount, lists: e.lists[:0], sets: e.sets[:0], isListed: e.isListed}
 	e.addList(s.plan.ExcludedIDs)
@@ -91,7 +91,7 @@ func removeListed[T any](items []T, isListed []bool) (count int) {
 }
 
 // appendIncluded appends those of at most maxBatchLength candidates that are not excluded.
-func (s *searcher) appendIncluded(included, candidates []candidate) []candidate {
+func (s *traverser) appendIncluded(included, candidates []candidate) []candidate {
 	idKeys := s.scratch.words[:len(candidates)]
 	s.loadIDKeys(idKeys, candidates)
 	return append(included, removeExcluded(&s.exclusions, candidates, idKeys, true)...)
@@ -99,7 +99,7 @@ func (s *searcher) appendIncluded(included, candidates []candidate) []candidate 
 
 // loadIDKeys reads the head or the segment's column if there is one, and otherwise the row. If the slot has
 // another entity by now, the candidate's entry is outdated and evaluateCandidates checks it again.
-func (s *searcher) loadIDKeys(idKeys []uint64, candidates []candidate) {
+func (s *traverser) loadIDKeys(idKeys []uint64, candidates []candidate) {
 	inRows := uint64(0)
 	for index, candidate := range candidates {
 		switch cursor := s.getCursor(candidate); {

@@ -2,10 +2,8 @@ package search
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 
-	"github.com/feeddb/feeddb/internal/engine/index/head"
 	"github.com/feeddb/feeddb/internal/model/query"
 )
 
@@ -13,14 +11,19 @@ import (
 // searcher's sources are those of the group, with the upper bounds of their boosts. Whichever traversal finds a row,
 // the row enters the result of the group that it belongs to, so an entity that changes its group meanwhile is not lost.
 
-// composition is the part of a searcher that only composed plans use.
-type composition struct {
+// An entity's boost and its group depend on the sources that it matches. sourceClassifier finds those, and keeps each group's result.
+type sourceClassifier struct {
+	filterChecker
+
+	sources sourceSet
+
+	// Only composed plans use the other fields.
 	isComposed  bool
 	valueCounts *query.ValueCounts // Hold for every entity that the search does not read as an outlier.
 	matcher     sourceMatcher
 	groups      []sourceGroup // By query.Source.Group.
 	groupOrder  []int         // Of the groups that can have hits, by their first source in the matcher's order.
-	// current is the group that is being traversed, or nil. searcher.top is a read-only copy of its result.
+	// current is the group that is being traversed, or nil. searchState.top is a read-only copy of its result.
 	current *sourceGroup
 	// mayOverfill is set if the caps of groupOrder add up to more than the page. Otherwise only its own cap ends a group.
 	mayOverfill bool
@@ -31,8 +34,15 @@ type composition struct {
 	skipper      skipper // Of current.
 	catchAllPlan query.Plan
 	sourceCounts
-	summedBounds      summedBounds
-	thresholdEstimate thresholdEstimate
+}
+
+// prepareClassification reports whether any source can match.
+func (s *sourceClassifier) prepareClassification() bool {
+	s.isComposed = s.plan.IsComposed() && !s.plan.Counting.IsSet() // A count has no scores to compose.
+	if s.isComposed {
+		return s.prepareGroups()
+	}
+	return s.prepareSources()
 }
 
 type sourceGroup struct {
@@ -46,7 +56,7 @@ type sourceGroup struct {
 var catchAllSources = []query.Source{{}}
 
 // prepareGroups reports whether any source can match.
-func (s *searcher) prepareGroups() bool {
+func (s *sourceClassifier) prepareGroups() bool {
 	if len(s.plan.Sources) == 0 {
 		s.catchAllPlan = *s.plan
 		s.catchAllPlan.Sources, s.plan = catchAllSources, &s.catchAllPlan
@@ -83,7 +93,7 @@ func (s *searcher) prepareGroups() bool {
 }
 
 // selectGroup makes the searcher's sources and threshold those of group. With nil they admit what any group could use.
-func (s *searcher) selectGroup(group *sourceGroup) {
+func (s *sourceClassifier) selectGroup(group *sourceGroup) {
 	set := &s.sources
 	s.current = group
 	s.skipper.reset()
@@ -107,7 +117,7 @@ func (s *searcher) selectGroup(group *sourceGroup) {
 }
 
 // updateThreshold follows every change of the groups' results.
-func (s *searcher) updateThreshold() {
+func (s *sourceClassifier) updateThreshold() {
 	if s.current != nil {
 		s.top = s.current.top
 		s.skipper.fullValues.addValues(&s.top)
@@ -121,77 +131,8 @@ func (s *searcher) updateThreshold() {
 	}
 }
 
-// searchGroups is the search of a ranking for a composed plan.
-func (s *searcher) searchGroups(heads *head.Cache) {
-	s.sources.conditions = append(s.sources.conditions[:0], s.matcher.conditions...)
-	s.sources.prepareFields()
-	s.openView(heads)
-	if s.head != nil {
-		s.openScans()
-		s.prepareSummedBounds()
-	}
-	openedHead := s.head
-	for count, index := range s.groupOrder {
-		isAttemptDue := count < 8 || bits.OnesCount(uint(count)) == 1 // Each attempt reads the hits of all groups.
-		if s.mayOverfill && count > 0 && isAttemptDue {
-			s.findPageEnd()
-		}
-		s.selectGroup(&s.groups[index])
-		isComplete := s.traverseGroup()
-		s.head = openedHead // A restart bypasses the head for one group only.
-		if isComplete || s.timer.chargeTime(cursorNanoseconds+s.sources.keyCount*postingNanoseconds*toInt(s.sources.hasLevels)) {
-			return
-		}
-	}
-	s.selectGroup(nil)
-	s.searchMemtables()
-}
-
-// traverseGroup is searchSegments for the current group. A bound can be far above the boosts that occur, so it evaluates
-// candidates at once: waiting until no task has a higher bound would leave it without a threshold for most of its work.
-// It returns true if it has completed all groups, with the entities of the memtables.
-func (s *searcher) traverseGroup() (isComplete bool) {
-	s.beginTraversal()
-	s.beginApproximation()
-	if s.shouldEstimateThreshold() {
-		s.searchHeadByEstimate()
-	}
-	schedule := newSkipSchedule(s.candidateCount, s.timer.total, s.top.limit)
-	for s.hasTask() {
-		s.proposeRound(max(s.estimateMissingCount(), s.top.limit/2))
-		if s.plan.SumsBoosts && (s.head == nil || s.hasLeftHead) {
-			s.lowerSummedBounds(s.proposed.boosted)
-			s.lowerSummedBounds(s.proposed.unboosted)
-		}
-		s.selectCandidates(s.top.threshold)
-		s.proposed.reset()
-		s.evaluateEligible()
-		switch {
-		case !s.hasTask():
-		case s.approximation.isCheckDue():
-			s.shortenTraversal()
-		case s.shouldScanCounters():
-			s.selectGroup(nil)
-			s.approximation.tail.Loss = math.Inf(1)
-			s.scanCounters()
-			return true
-		case s.isReplanDue():
-			s.replanWords()
-		case schedule.candidates.advance(s.candidateCount + s.skipper.skippedCount/skipsPerCandidate):
-			s.skipMoreTerms(true)
-		case schedule.nanoseconds.advance(s.timer.total):
-			s.skipMoreTerms(false)
-		}
-	}
-	s.estimateTail()
-	if s.reportsCosts {
-		s.reportVisits()
-	}
-	return false
-}
-
 // findPageEnd raises all thresholds to the score at which the hits so far fill this search's part of the page, if they do.
-func (s *searcher) findPageEnd() {
+func (s *sourceClassifier) findPageEnd() {
 	uncapped, caps, usableCount := &s.groups[0].top, &s.plan.Caps, 0
 	for _, index := range s.groupOrder {
 		usableCount += min(len(s.groups[index].top.hits), caps.GroupHits[index])
@@ -214,7 +155,7 @@ func (s *searcher) findPageEnd() {
 
 // mergeGroups sets mergedHits to the hits of all groups, up to that which fills a page of Scope.Limit hits.
 // It reports whether one does.
-func (s *searcher) mergeGroups() (isFull bool) {
+func (s *sourceClassifier) mergeGroups() (isFull bool) {
 	s.mergedHits = s.mergedHits[:0]
 	for _, index := range s.groupOrder {
 		s.mergedHits = append(s.mergedHits, s.groups[index].top.hits...)
@@ -238,7 +179,7 @@ func (s *searcher) mergeGroups() (isFull bool) {
 }
 
 // finishGroups makes the hits of all groups the searcher's result, and marks those after which matches may be absent.
-func (s *searcher) finishGroups() {
+func (s *sourceClassifier) finishGroups() {
 	for _, index := range s.groupOrder {
 		s.groups[index].top.markOmissions()
 	}
@@ -250,7 +191,7 @@ func (s *searcher) finishGroups() {
 
 // raiseLimitForOwnPage follows finishGroups. It reports whether it has raised the limit, because
 // the caller relies on the candidates to hold the page of these shards, and they may not.
-func (s *searcher) raiseLimitForOwnPage() bool {
+func (s *sourceClassifier) raiseLimitForOwnPage() bool {
 	const minSpareCount, growthFactor = 12, 4
 	caps, hasMinScores := &s.plan.Caps, s.scope.HasMinScore || len(s.scope.GroupMinScores) > 0
 	if hasMinScores || !caps.ProvesOwnPage(s.limit) || s.holdsOwnPage() {
@@ -261,7 +202,7 @@ func (s *searcher) raiseLimitForOwnPage() bool {
 }
 
 // holdsOwnPage reports whether no match that the result omits could be in the page that its hits make.
-func (s *searcher) holdsOwnPage() bool {
+func (s *sourceClassifier) holdsOwnPage() bool {
 	counter := &s.pageCounter
 	counter.Reset(&s.plan.Caps, s.plan.Caps.PageLimit())
 	for _, merged := range s.top.hits {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/engine/index/head"
+	"github.com/feeddb/feeddb/internal/engine/index/ranking"
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
@@ -20,11 +21,13 @@ const (
 	maxSummedGrowthEntries = 6000
 )
 
-// headState is the part of a searcher that reads a head.
-type headState struct {
+// Most searches of a ranking end within its best entries, but would have to plan every segment to find them. headReader
+// proposes those from a head, which is a cached copy of them in one order, and goes on to the segments only if that is too short.
+type headReader struct {
+	segmentPlanner
+
 	head                *head.Head // Nil if the search reads the segments from their first ranks.
 	headEntry           *head.CacheEntry
-	headDefinition      head.Definition
 	headPending         checks
 	hasLeftHead         bool // The search has gone on to the segments.
 	headNanoseconds     int  // The estimated work until then.
@@ -36,14 +39,16 @@ type headState struct {
 	termPositions []uint32
 	listReads     []listRead
 	matches       []headMatch
+	summedBounds  summedBounds
+	memtableStart ranking.Sequence // The first memtable entry that the head does not cover.
 }
 
-func (s *searcher) getHeadSource() head.Source {
+func (s *headReader) getHeadSource() head.Source {
 	return head.Source{Store: s.store, Ranking: s.ranking, View: s.view}
 }
 
 // findHead sets head to the head for the search's filters and fields, or to nil.
-func (s *searcher) findHead(cache *head.Cache) {
+func (s *headReader) findHead(cache *head.Cache) {
 	s.head, s.hasLeftHead = nil, false
 	prefersSegments := s.hasText() || s.hasSelectiveLists()
 	if prefersSegments || len(s.view.Segments) == 0 {
@@ -65,13 +70,13 @@ func (s *searcher) findHead(cache *head.Cache) {
 	}
 }
 
-func (s *searcher) hasTooManySourcesForHead() bool {
+func (s *headReader) hasTooManySourcesForHead() bool {
 	exceedsMask := s.isComposed && len(s.plan.Sources) > maxMaskedSources
 	return exceedsMask || len(s.sources.conditions) > maxHeadLevel || s.sources.keyCount > maxEnumeratedKeys
 }
 
 // defineHead sets headDefinition, and reports whether a head suits the search.
-func (s *searcher) defineHead() bool {
+func (s *headReader) defineHead() bool {
 	definition := &s.headDefinition
 	*definition = head.Definition{Filters: definition.Filters[:0], SourceFields: definition.SourceFields[:0], OutputFields: s.plan.Fields}
 	definition.ValueField, definition.HasValueField = s.plan.Caps.ValueField, s.plan.Caps.ValueHits > 0
@@ -107,7 +112,7 @@ func (s *searcher) defineHead() bool {
 
 // acceptsMostRows reports whether at least half of rows pass the filters on numbers and timestamps, and some pass each
 // filter on a counter. Otherwise the range buckets of the segments, or the bitmaps of the counters, are faster than a head.
-func (s *searcher) acceptsMostRows(rows [][]uint64) bool {
+func (s *headReader) acceptsMostRows(rows [][]uint64) bool {
 	rejectedCount := 0
 	for index := range s.rowFilters {
 		filter, count := &s.rowFilters[index], 0
@@ -122,7 +127,7 @@ func (s *searcher) acceptsMostRows(rows [][]uint64) bool {
 }
 
 // queueHead queues a cursor over each run of the head, and a task that queues the rest of the segments.
-func (s *searcher) queueHead() {
+func (s *headReader) queueHead() {
 	if !s.isComposed { // Its groups share the scans.
 		s.openScans()
 	}
@@ -134,13 +139,13 @@ func (s *searcher) queueHead() {
 	}
 }
 
-func (s *searcher) openScans() {
+func (s *headReader) openScans() {
 	s.listSourceTerms()
 	s.baseScan.reset(&s.head.Base, len(s.sources.conditions))
 	s.deltaScan.reset(&s.head.Delta, len(s.sources.conditions))
 }
 
-func (s *searcher) queueRun(scan *runScan) {
+func (s *headReader) queueRun(scan *runScan) {
 	scan.depth = 0
 	if run := scan.run; len(run.Entries) > 0 {
 		opened := s.cursors.allocate()
@@ -149,13 +154,13 @@ func (s *searcher) queueRun(scan *runScan) {
 	}
 }
 
-func (s *searcher) pushTask(added task, baseBound float64) {
+func (s *headReader) pushTask(added task, baseBound float64) {
 	s.queue.push(queuedTask{bound: baseBound + s.sources.maxBoost, index: uint32(len(s.tasks))})
 	s.tasks = append(s.tasks, added)
 }
 
 // leaveHead goes on to the rest of the segments, and to all of the memtables.
-func (s *searcher) leaveHead() {
+func (s *headReader) leaveHead() {
 	s.hasLeftHead, s.headNanoseconds = true, s.timer.total
 	s.memtableStart, s.scannedCount = 0, s.baseScan.topDepth
 	if s.isComposed {
@@ -165,7 +170,7 @@ func (s *searcher) leaveHead() {
 }
 
 // reportHeadCosts tells the head's cache entry whether its length suited the search.
-func (s *searcher) reportHeadCosts() {
+func (s *headReader) reportHeadCosts() {
 	if s.reportsCosts {
 		s.headEntry.MarkPopular()
 	}

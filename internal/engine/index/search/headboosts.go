@@ -22,7 +22,7 @@ const (
 )
 
 // extendMasks computes the masks of the entries before depth.
-func (s *searcher) extendMasks(scan *runScan, depth int) {
+func (s *headReader) extendMasks(scan *runScan, depth int) {
 	if scan.topDepth == 0 {
 		s.openLists(scan, 4*depth)
 		if s.matcher.hasWeights {
@@ -70,7 +70,7 @@ func (l *headList) addToMasks(scan *runScan, sources sourceMask) int {
 }
 
 // computeMaskBoost returns the position of the source that the entry at index belongs to, and its boost. Some source must match.
-func (s *searcher) computeMaskBoost(scan *runScan, index int) (position int, boost float64) {
+func (s *headReader) computeMaskBoost(scan *runScan, index int) (position int, boost float64) {
 	if s.matcher.hasWeights {
 		return s.computeWeightedBoost(scan, index)
 	}
@@ -84,7 +84,7 @@ func (s *searcher) computeMaskBoost(scan *runScan, index int) (position int, boo
 }
 
 // scanGroupRun is scanRun for the current group.
-func (s *searcher) scanGroupRun(cursor *cursor) {
+func (s *headReader) scanGroupRun(cursor *cursor) {
 	scan, run, maxBoost, threshold := cursor.scan, cursor.run, s.sources.maxBoost, s.top.threshold
 	start := scan.depth
 	step := min(max(start, minGroupStep, 4*s.top.limit), maxChunkLength) &^ (head.StepLength - 1)
@@ -111,7 +111,7 @@ func (s *searcher) scanGroupRun(cursor *cursor) {
 
 // proposeMaskedEntries proposes the entries of cursor, from start to its depth, that may enter the result. It returns the keys of their ids.
 // offsets is the result of computeOffsets.
-func (s *searcher) proposeMaskedEntries(cursor *cursor, start int, offsets []float64) (idKeys []uint64) {
+func (s *headReader) proposeMaskedEntries(cursor *cursor, start int, offsets []float64) (idKeys []uint64) {
 	scan, run, maxBoost, threshold := cursor.scan, cursor.run, s.sources.maxBoost, s.top.threshold
 	indexes := selectEntries(&s.scratch.ranks, scan.masks[:scan.depth], start, s.matcher.catchAllMask, s.current.mask, s.countNeededSources(run.Bound(start)))
 	s.timer.chargeTime((scan.depth-start)*postingNanoseconds + len(indexes)*columnNanoseconds)
@@ -154,7 +154,7 @@ func selectEntries(indexes *[maxChunkLength]uint32, masks []sourceMask, start in
 }
 
 // copyHeadBoost sets the source, the boost and the value key of a row to those of its entry.
-func (s *searcher) copyHeadBoost(row *scoredRow, run *head.Run, index int) {
+func (s *headReader) copyHeadBoost(row *scoredRow, run *head.Run, index int) {
 	scan := &s.baseScan
 	if run != scan.run {
 		scan = &s.deltaScan

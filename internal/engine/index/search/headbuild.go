@@ -14,7 +14,7 @@ import (
 const maxHeadTies = 320
 
 // startHeadBuild builds the head of headEntry in the background, unless length is 0.
-func (s *searcher) startHeadBuild(length int) {
+func (s *headReader) startHeadBuild(length int) {
 	if length == 0 {
 		return
 	}
@@ -81,7 +81,7 @@ func countBeforeTies(sorted []candidate) int {
 }
 
 // sortProposed returns the proposed candidates by descending bound.
-func (s *searcher) sortProposed() []candidate {
+func (s *traverser) sortProposed() []candidate {
 	sorted := s.proposed.sortRoughly(s.proposed.boosted)
 	for start, inserted := range sorted {
 		next := start

@@ -49,16 +49,18 @@ func (e *thresholdEstimate) findThreshold(count int) float64 {
 	return math.Inf(-1)
 }
 
-func (s *searcher) shouldEstimateThreshold() bool {
+func (s *approximator) shouldEstimateThreshold() bool {
 	isPlainFirstPage := !s.plan.Caps.IsSet() && s.plan.PageAfter == nil
 	return s.head != nil && isPlainFirstPage && s.top.limit >= minEstimatedLimit
 }
 
 // hasHeadTask reports whether the next task scans a run of the head.
-func (s *searcher) hasHeadTask() bool { return s.hasTask() && s.tasks[s.queue[0].index].cursor != nil }
+func (s *approximator) hasHeadTask() bool {
+	return s.hasTask() && s.tasks[s.queue[0].index].cursor != nil
+}
 
 // searchHeadByEstimate follows beginTraversal, and leaves the traversal ready to continue.
-func (s *searcher) searchHeadByEstimate() {
+func (s *approximator) searchHeadByEstimate() {
 	if !s.hasHeadTask() {
 		return
 	}

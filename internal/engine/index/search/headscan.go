@@ -53,7 +53,7 @@ type listRead struct {
 }
 
 // listSourceTerms sets sourceTerms and sourceLevels.
-func (s *searcher) listSourceTerms() {
+func (s *headReader) listSourceTerms() {
 	conditions, count := s.sources.conditions, 1+s.sources.keyCount
 	s.sourceTerms, s.sourceLevels = slices.Grow(s.sourceTerms[:0], count)[:count], slices.Grow(s.sourceLevels[:0], count)[:count]
 	s.sourceTerms[0], s.sourceLevels[0] = head.UnknownTerm, uint16(len(conditions))
@@ -73,7 +73,7 @@ func (c *condition) copyTerms(terms []uint64, levels []uint16, level uint16) (co
 }
 
 // openLists finds the lists of the sources for a scan to about expectedDepth.
-func (s *searcher) openLists(scan *runScan, expectedDepth int) {
+func (s *headReader) openLists(scan *runScan, expectedDepth int) {
 	dictionary, keys := &scan.run.Terms, s.sourceTerms
 	s.termPositions = slices.Grow(s.termPositions[:0], len(keys))
 	positions := scan.run.SelectTerms(s.termPositions[:len(keys)], keys)
@@ -92,7 +92,7 @@ func (s *searcher) openLists(scan *runScan, expectedDepth int) {
 }
 
 // chooseDepth returns the depth at which the next step probably has proposed enough candidates.
-func (s *searcher) chooseDepth(scan *runScan) int {
+func (s *headReader) chooseDepth(scan *runScan) int {
 	missingCount, depth := s.estimateMissingCount(), scan.depth
 	switch {
 	case depth == 0 && (scan.run == &s.head.Delta || len(s.sources.conditions) == 0):
@@ -108,7 +108,7 @@ func (s *searcher) chooseDepth(scan *runScan) int {
 }
 
 // scanRun advances the first task, whose cursor reads a run of the head, by one step.
-func (s *searcher) scanRun(cursor *cursor) {
+func (s *headReader) scanRun(cursor *cursor) {
 	scan, run := cursor.scan, cursor.run
 	depth := s.chooseDepth(scan)
 	if scan.topDepth == 0 {
@@ -133,7 +133,7 @@ func (s *searcher) scanRun(cursor *cursor) {
 }
 
 // lowerCutoff moves scan to depth, and returns the new cutoff. That is -Inf in the last step.
-func (s *searcher) lowerCutoff(scan *runScan, depth int) float64 {
+func (s *headReader) lowerCutoff(scan *runScan, depth int) float64 {
 	run, boost := scan.run, s.sources.getBoost(scan.level)
 	scan.depth, scan.topDepth = depth, max(scan.topDepth, depth)
 	if depth < len(run.Entries) {
@@ -149,7 +149,7 @@ func (s *searcher) lowerCutoff(scan *runScan, depth int) float64 {
 }
 
 // findMatches sets matches to the unread entries before topDepth that may exceed cutoff.
-func (s *searcher) findMatches(scan *runScan, cutoff float64) {
+func (s *headReader) findMatches(scan *runScan, cutoff float64) {
 	s.matches = slices.Grow(s.matches[:0], scan.topDepth+1)
 	matches, count := s.matches[:scan.topDepth+1], 0
 	reads := s.selectLists(scan, cutoff)
@@ -173,7 +173,7 @@ func (s *searcher) findMatches(scan *runScan, cutoff float64) {
 }
 
 // selectLists returns the lists that have unread entries before topDepth that may exceed cutoff.
-func (s *searcher) selectLists(scan *runScan, cutoff float64) []listRead {
+func (s *headReader) selectLists(scan *runScan, cutoff float64) []listRead {
 	s.listReads = slices.Grow(s.listReads[:0], len(scan.lists))
 	reads, count := s.listReads[:len(scan.lists)], 0
 	depth, level := scan.topDepth, len(s.sources.conditions)
@@ -206,7 +206,7 @@ func (l *headList) readMatches(matches []headMatch, postings []uint32, isMatched
 }
 
 // proposeMatches proposes those of matches that are not excluded, and returns their number.
-func (s *searcher) proposeMatches(cursor *cursor, matches []headMatch) int {
+func (s *headReader) proposeMatches(cursor *cursor, matches []headMatch) int {
 	entries, column, idKeys := cursor.run.Entries, cursor.run.IDKeys, s.scratch.words[:len(matches)]
 	for index, match := range matches {
 		idKeys[index] = column[match.index()]
@@ -222,7 +222,7 @@ func (s *searcher) proposeMatches(cursor *cursor, matches []headMatch) int {
 
 // readHeadCandidate adds the row of a candidate from the head to the batch. It returns nil if the
 // entry is outdated.
-func (s *searcher) readHeadCandidate(run *head.Run, match headMatch) *scoredRow {
+func (s *headReader) readHeadCandidate(run *head.Run, match headMatch) *scoredRow {
 	entry := &run.Entries[match.index()]
 	row, values := s.readMatchingRow(entry.Slot), run.Copy(entry)
 	switch sequence := s.ranking.LoadSequence(entry.Slot); {

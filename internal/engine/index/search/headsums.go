@@ -18,7 +18,7 @@ type summedBounds struct {
 	gainPerWeight float64
 }
 
-func (s *searcher) prepareSummedBounds() {
+func (s *headReader) prepareSummedBounds() {
 	m, bounds := &s.matcher, &s.summedBounds
 	fitsTable := len(m.Order) <= maxTabulatedSources && bits.OnesCount64(uint64(m.weightedMask)) == 1
 	bounds.isUsable = s.plan.SumsBoosts && fitsTable && !s.plan.Caps.IsSet()
@@ -37,7 +37,7 @@ func (s *searcher) prepareSummedBounds() {
 }
 
 // proposeSummedEntries is proposeMaskedEntries for a plan with usable summedBounds.
-func (s *searcher) proposeSummedEntries(cursor *cursor, start int, offsets []float64) (idKeys []uint64) {
+func (s *headReader) proposeSummedEntries(cursor *cursor, start int, offsets []float64) (idKeys []uint64) {
 	length := cursor.scan.depth - start
 	proposed := s.proposed.extend(length)
 	count := s.summedBounds.selectCandidates(proposed, cursor, start, offsets, s.matcher.catchAllMask, s.top.threshold)

@@ -57,7 +57,7 @@ type fileScan struct {
 }
 
 // countEntries returns the number of entries in the segments.
-func (s *searcher) countEntries() (count int) {
+func (s *approximator) countEntries() (count int) {
 	for _, target := range s.view.Segments {
 		count += target.Len()
 	}
@@ -66,7 +66,7 @@ func (s *searcher) countEntries() (count int) {
 
 // prefersInvertedFiles reports whether the search in rank order has taken as long as one of the files would, or is useless.
 // The files know no boosts, so where those differ they propose many entities, whose rows cost far more than a head's entries.
-func (s *searcher) prefersInvertedFiles() bool {
+func (s *approximator) prefersInvertedFiles() bool {
 	fileNanoseconds := max(s.countEntries()*codeNanoseconds/scannedDivisor, minFileNanoseconds)
 	if _, boost := s.findUnreadBounds(); len(s.sources.conditions) > 0 && boost > 2*flatCosine*s.similarity.weight {
 		fileNanoseconds *= boostedCostFactor
@@ -75,7 +75,7 @@ func (s *searcher) prefersInvertedFiles() bool {
 }
 
 // isRankOrderUseless reports whether a traversal would read many entities before their bounds fall noticeably.
-func (s *searcher) isRankOrderUseless() bool {
+func (s *approximator) isRankOrderUseless() bool {
 	highestBound := math.Inf(-1)
 	for _, target := range s.view.Segments {
 		highestBound = max(highestBound, target.Bound(0))
@@ -84,7 +84,7 @@ func (s *searcher) isRankOrderUseless() bool {
 }
 
 // beginFileSearch reports whether the current group has not used the files yet, and those cover most entries. It has the missing ones built.
-func (s *searcher) beginFileSearch() bool {
+func (s *approximator) beginFileSearch() bool {
 	f, entryCount, coveredCount := &s.files, s.countEntries(), 0
 	if f.isStarted || !s.hasTask() || entryCount < minFileEntries {
 		return false
@@ -107,7 +107,7 @@ func (s *searcher) beginFileSearch() bool {
 
 // searchInvertedFiles starts the current group's traversal again, if there are files. It leaves only the segments queued for which
 // they are absent or slower. Every candidate that has been proposed must have been evaluated.
-func (s *searcher) searchInvertedFiles() {
+func (s *approximator) searchInvertedFiles() {
 	if !s.beginFileSearch() {
 		return
 	}
@@ -122,7 +122,7 @@ func (s *searcher) searchInvertedFiles() {
 }
 
 // addAllLists returns false if a segment has no file, or if reading the rows of all its matches costs less.
-func (s *searcher) addAllLists(target *ranking.Segment) (isCovered bool) {
+func (s *approximator) addAllLists(target *ranking.Segment) (isCovered bool) {
 	scan := s.newFileScan(target)
 	if scan == nil {
 		return false
@@ -158,7 +158,7 @@ func (scan *fileScan) appendLists(lists []candidate, weight float64, scanIndex u
 
 // probeInvertedFiles reads the lists that are nearest to the target, and goes on as long as they add hits. It returns false if there are no files.
 // Those lists hold the close neighbours of a target that is unlike every popular entity, which no traversal in rank order can foresee.
-func (s *searcher) probeInvertedFiles() bool {
+func (s *approximator) probeInvertedFiles() bool {
 	f := &s.files
 	if !s.beginFileSearch() {
 		return f.isStarted
@@ -193,7 +193,7 @@ func (f *fileSearch) addNearLists(scan *fileScan) {
 }
 
 // newFileScan compares the target with the centroids of a segment. It returns nil if that has none.
-func (s *searcher) newFileScan(target *ranking.Segment) *fileScan {
+func (s *approximator) newFileScan(target *ranking.Segment) *fileScan {
 	file := target.FindInvertedFile(s.similarity.field.ID)
 	if file == nil || len(file.Lists) == 0 {
 		return nil
@@ -205,7 +205,7 @@ func (s *searcher) newFileScan(target *ranking.Segment) *fileScan {
 	return scan
 }
 
-func (s *searcher) openFileScan(scan *fileScan) {
+func (s *approximator) openFileScan(scan *fileScan) {
 	plan := scan.plan
 	if plan.isOpen = true; !s.planClauses(plan) || !s.planSourceClause(plan) {
 		return
@@ -218,7 +218,7 @@ func (s *searcher) openFileScan(scan *fileScan) {
 }
 
 // planSourceClause restricts a scan to the sources, unless one of them matches everything. It reports whether anything can still match.
-func (s *searcher) planSourceClause(plan *segmentPlan) bool {
+func (s *approximator) planSourceClause(plan *segmentPlan) bool {
 	f, sources := &s.files, s.sources.conditions
 	if !math.IsInf(s.sources.catchAllBoost, -1) {
 		return true
@@ -231,7 +231,7 @@ func (s *searcher) planSourceClause(plan *segmentPlan) bool {
 }
 
 // scanLists reads at least minCount entries of the lists. It evaluates candidates in rounds, because each raises the threshold for the next lists.
-func (s *searcher) scanLists(minCount int) {
+func (s *approximator) scanLists(minCount int) {
 	f := &s.files
 	lists := s.takeBestLists()
 	for len(lists) > 0 && !s.timer.hasExpired && (s.promisesHits(lists[0]) || !s.hasScannedEnough(minCount)) {
@@ -259,7 +259,7 @@ func (s *searcher) scanLists(minCount int) {
 	}
 }
 
-func (s *searcher) evaluateFileMatches() {
+func (s *approximator) evaluateFileMatches() {
 	s.proposeFileMatches()
 	s.includeCandidates(s.proposed.take(s.top.threshold))
 	s.proposed.reset()
@@ -282,7 +282,7 @@ func (f *fileSearch) setMinListCounts() (isAnyShort bool) {
 }
 
 // scanSmallSegments reads the best unread lists of each scan, up to its minListCount.
-func (s *searcher) scanSmallSegments() {
+func (s *approximator) scanSmallSegments() {
 	f := &s.files
 	isSurplus := func(list candidate) bool {
 		scan := f.scans.objects[list.cursorIndex]
@@ -298,7 +298,7 @@ func (s *searcher) scanSmallSegments() {
 }
 
 // takeBestLists removes about an eighth of the lists, or all of a few, and returns them in order. Few searches need more.
-func (s *searcher) takeBestLists() []candidate {
+func (s *approximator) takeBestLists() []candidate {
 	f, minPriority := &s.files, math.Inf(-1)
 	var sample [64]float64
 	if stride := len(f.lists) / len(sample); stride >= 8 {
@@ -315,7 +315,7 @@ func (s *searcher) takeBestLists() []candidate {
 }
 
 // scanList finds the entries of a list whose estimates reach the threshold, and proposes those of the previous list, whose bits are cached by now.
-func (s *searcher) scanList(scan *fileScan, list int) {
+func (s *approximator) scanList(scan *fileScan, list int) {
 	f, m, target, length := &s.files, &s.similarity, scan.plan.segment, int(scan.Lists[list].Length)
 	matches := scan.AppendMatches(f.spareMatches[:0], list, func(rank uint32) float64 {
 		return 1 + (s.top.threshold-min(target.Bound(rank), f.unreadBound)-f.boost)/m.weight
@@ -341,7 +341,7 @@ func (s *searcher) scanList(scan *fileScan, list int) {
 }
 
 // proposeFileMatches empties matches, and proposes those that are in all clauses.
-func (s *searcher) proposeFileMatches() {
+func (s *approximator) proposeFileMatches() {
 	f, matches := &s.files, s.files.matches
 	if f.matches = matches[:0]; len(matches) == 0 {
 		return
@@ -372,7 +372,7 @@ func keepListedMatches(matches []ivf.Match, bitmap []uint64) []ivf.Match {
 
 // promisesHits reports whether several entries of a list score above the last hit, unless the filters reject them. Filters often
 // follow the clusters, and reject all of the nearest lists. That those have added no hits then says nothing about this one.
-func (s *searcher) promisesHits(list candidate) bool {
+func (s *approximator) promisesHits(list candidate) bool {
 	if s.files.isProbe() {
 		return false
 	}
@@ -382,7 +382,7 @@ func (s *searcher) promisesHits(list candidate) bool {
 func (f *fileSearch) isProbe() bool { return !math.IsInf(f.unreadBound, 1) }
 
 // hasScannedEnough reports whether the later lists have added almost none of the hits. The fewer hits there are, the less that shows.
-func (s *searcher) hasScannedEnough(minCount int) bool {
+func (s *approximator) hasScannedEnough(minCount int) bool {
 	f := &s.files
 	if !s.top.isFull() || f.scannedCount < minCount {
 		return false
@@ -396,7 +396,7 @@ func (s *searcher) hasScannedEnough(minCount int) bool {
 }
 
 // countHitsAfter returns the number of hits that were found after scannedCount entries of the lists.
-func (s *searcher) countHitsAfter(scannedCount int) (count int) {
+func (s *approximator) countHitsAfter(scannedCount int) (count int) {
 	for _, kept := range s.top.hits {
 		count += toInt(kept.row.foundCount > scannedCount)
 	}

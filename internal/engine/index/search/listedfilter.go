@@ -27,7 +27,7 @@ type listedFilter struct {
 }
 
 // findListedFilter resets listed for the search's filters.
-func (s *searcher) findListedFilter() {
+func (s *filterChecker) findListedFilter() {
 	l := &s.listed
 	l.plan.Filters, l.key, l.found, l.residualRejectedCount = l.plan.Filters[:0], l.key[:0], nil, 0
 	if s.ranking == nil || (s.counters.selector.IsEmpty() && len(s.residualFilters) == 0) {
@@ -45,7 +45,7 @@ func (s *searcher) findListedFilter() {
 }
 
 // canList reports whether the only element of filter has no posting lists, and passes the same entities in every search until they are written.
-func (s *searcher) canList(filter []query.Condition) bool {
+func (s *filterChecker) canList(filter []query.Condition) bool {
 	isVolatile := func(c *query.Condition) bool {
 		field := &s.layout.Fields[c.Field]
 		isWatchable := field.HalfLife == 0 && c.Operator == query.OperatorRange
@@ -62,7 +62,7 @@ func (s *searcher) canList(filter []query.Condition) bool {
 }
 
 // planListedFilter adds the clause of the segment's list, if it has one, and reports whether anything can still match.
-func (s *searcher) planListedFilter(plan *segmentPlan) bool {
+func (s *segmentPlanner) planListedFilter(plan *segmentPlan) bool {
 	if s.listed.found == nil {
 		return true
 	}
@@ -76,7 +76,7 @@ func (s *searcher) planListedFilter(plan *segmentPlan) bool {
 }
 
 // hasSelectiveLists reports whether the lists leave so few ranks that they are faster than a head, which knows none of them.
-func (s *searcher) hasSelectiveLists() bool {
+func (s *filterChecker) hasSelectiveLists() bool {
 	const maxShareDivisor = 16
 	if s.listed.found == nil {
 		return false
@@ -91,7 +91,7 @@ func (s *searcher) hasSelectiveLists() bool {
 }
 
 // reportFilterCost follows a search of the ranking.
-func (s *searcher) reportFilterCost() {
+func (s *filterChecker) reportFilterCost() {
 	l := &s.listed
 	isCostly := s.timer.total >= minListedNanoseconds && s.counters.rejectedCount+l.residualRejectedCount >= minListedRejections
 	switch {
@@ -104,7 +104,7 @@ func (s *searcher) reportFilterCost() {
 	}
 }
 
-func (s *searcher) listCounterRanges(filters []query.Condition) (ranges []ranking.CounterRange) {
+func (s *filterChecker) listCounterRanges(filters []query.Condition) (ranges []ranking.CounterRange) {
 	query.ContainsCondition(filters, func(c *query.Condition) bool {
 		if field := &s.layout.Fields[c.Field]; field.Type == schema.TypeCounter {
 			ranges = append(ranges, ranking.CounterRange{Position: field.Position, Minimum: int64(c.Minimum ^ 1<<63), Maximum: int64(c.Maximum ^ 1<<63)})
@@ -116,7 +116,8 @@ func (s *searcher) listCounterRanges(filters []query.Condition) (ranges []rankin
 
 // newSlotFilter returns the test of the filters that key encodes. It is that of a search by id.
 func newSlotFilter(store *entity.Store, key string) ranking.SlotFilter {
-	s := &searcher{store: store, layout: store.Layout(), plan: new(query.Plan), scope: &query.Scope{Shards: shard.FullSet(store.ShardCount)}}
+	s := new(searcher)
+	s.searchState = searchState{store: store, layout: store.Layout(), plan: new(query.Plan), scope: &query.Scope{Shards: shard.FullSet(store.ShardCount)}}
 	if err := s.plan.Decode([]byte(key)); err != nil {
 		panic(fmt.Sprintf("the key %x of a listed filter is no plan: %v", key, err))
 	}

@@ -16,7 +16,7 @@ const minLongTextBytes = 32 << 10
 var longTextAnalyzers = sync.Pool{New: func() any { return new(text.Analyzer) }}
 
 // acquireAnalyzer charges the analysis of textBytes. The search must not yield until releaseAnalyzer.
-func (s *searcher) acquireAnalyzer(textBytes int) *text.Analyzer {
+func (s *textMatcher) acquireAnalyzer(textBytes int) *text.Analyzer {
 	s.timer.chargeTime(8 * textBytes)
 	if textBytes < minLongTextBytes {
 		return &s.analyzer
@@ -25,14 +25,14 @@ func (s *searcher) acquireAnalyzer(textBytes int) *text.Analyzer {
 	return longTextAnalyzers.Get().(*text.Analyzer)
 }
 
-func (s *searcher) releaseAnalyzer(analyzer *text.Analyzer) {
+func (s *textMatcher) releaseAnalyzer(analyzer *text.Analyzer) {
 	if analyzer != &s.analyzer {
 		longTextAnalyzers.Put(analyzer)
 	}
 }
 
 // matchesLargeRecord reports whether a record with blobs has the phrases of the search's text and, if checksTerms is set, its terms.
-func (s *searcher) matchesLargeRecord(record entity.Record, checksTerms bool) bool {
+func (s *textMatcher) matchesLargeRecord(record entity.Record, checksTerms bool) bool {
 	if checksTerms && !s.mayContainTerms(record) {
 		return false
 	}
@@ -49,7 +49,7 @@ func (s *searcher) matchesLargeRecord(record entity.Record, checksTerms bool) bo
 }
 
 // mayContainTerms reports false only if one of the search's terms is in no text value of record.
-func (s *searcher) mayContainTerms(record entity.Record) bool {
+func (s *textMatcher) mayContainTerms(record entity.Record) bool {
 	s.unmatched.CopyFrom(&s.text)
 	for body, filter := range s.layout.ListTexts(record) {
 		if filter == nil {
@@ -68,7 +68,7 @@ func (s *searcher) mayContainTerms(record entity.Record) bool {
 	return len(s.unmatched.Terms) == 0
 }
 
-func (s *searcher) removeMatched(body []byte) {
+func (s *textMatcher) removeMatched(body []byte) {
 	if s.unmatched.IsEmpty() {
 		return
 	}

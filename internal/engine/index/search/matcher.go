@@ -28,11 +28,11 @@ type sourceMatcher struct {
 	weightedSources
 }
 
-func (s *searcher) getSource(position int) *query.Source {
+func (s *sourceClassifier) getSource(position int) *query.Source {
 	return &s.plan.Sources[s.matcher.Order[position]]
 }
 
-func (s *searcher) resolveSource(position int, boost float64) condition {
+func (s *sourceClassifier) resolveSource(position int, boost float64) condition {
 	resolved := s.resolveCondition(&s.getSource(position).Condition, boost)
 	if resolved.operator == query.OperatorText {
 		resolved.text = &s.matcher.texts[position]
@@ -40,7 +40,7 @@ func (s *searcher) resolveSource(position int, boost float64) condition {
 	return resolved
 }
 
-func (s *searcher) prepareMatcher() {
+func (s *sourceClassifier) prepareMatcher() {
 	m := &s.matcher
 	m.Compute(s.plan, s.scope, s.valueCounts)
 	m.conditions, m.positions, m.testedPositions, m.testedBoost = m.conditions[:0], m.positions[:0], m.testedPositions[:0], 0
@@ -81,7 +81,7 @@ func (s *searcher) prepareMatcher() {
 }
 
 // classifyRow sets the source and the boost of a row, unless the head has. It returns the result of the row's group.
-func (s *searcher) classifyRow(row *scoredRow) *topHits {
+func (s *sourceClassifier) classifyRow(row *scoredRow) *topHits {
 	if row.template == nil {
 		record := s.store.Record(row.Record)
 		matches := s.findSources(row.Words, record)
@@ -102,7 +102,7 @@ func (s *searcher) classifyRow(row *scoredRow) *topHits {
 
 // findSources returns the ascending positions of the sources that an entity matches. Unless needsAllSources holds,
 // it may leave out any but the first. The result is valid until the next call.
-func (s *searcher) findSources(words []uint64, record entity.Record) []int {
+func (s *sourceClassifier) findSources(words []uint64, record entity.Record) []int {
 	m := &s.matcher
 	m.assignLevels()
 	m.matches = m.matches[:0]
@@ -138,7 +138,7 @@ func (m *sourceMatcher) matchKey(field *sourceField, key uint64, maxCount int) (
 	return testCount
 }
 
-func (s *searcher) containsText(record entity.Record, field schema.FieldID, words *text.Query) bool {
+func (s *textMatcher) containsText(record entity.Record, field schema.FieldID, words *text.Query) bool {
 	body, present := record.Body(&s.layout.Fields[field])
 	if !present {
 		return len(words.Terms) == 0
@@ -149,7 +149,7 @@ func (s *searcher) containsText(record entity.Record, field schema.FieldID, word
 }
 
 // lowerSummedBounds lowers the bounds of candidates to the sum of the boosts that the columns of their segments allow.
-func (s *searcher) lowerSummedBounds(candidates []candidate) {
+func (s *traverser) lowerSummedBounds(candidates []candidate) {
 	m := &s.matcher
 	m.assignLevels()
 	s.timer.chargeTime(len(candidates) * columnNanoseconds)
@@ -179,7 +179,7 @@ func (m *sourceMatcher) sumColumnBoosts(columns *ranking.Columns, rank uint32) f
 }
 
 // queueTextSource is queueSource for a source with text. Its cursor reads the ranks that have all terms in any text field.
-func (s *searcher) queueTextSource(plan *segmentPlan, source *condition) bool {
+func (s *segmentPlanner) queueTextSource(plan *segmentPlan, source *condition) bool {
 	if plan.segment.LacksWords {
 		s.hasMetWordless = true
 		return false

@@ -11,7 +11,7 @@ import (
 var unlimitedValueCounts = query.ValueCounts(bytes.Repeat([]byte{math.MaxUint8}, len(query.ValueCounts{})))
 
 // loadValueCounts sets the counts from which the search bounds summed boosts. Only that of a ranking reads the outliers apart.
-func (s *searcher) loadValueCounts() {
+func (s *sourceClassifier) loadValueCounts() {
 	s.valueCounts = &s.store.LoadValueLimits().Counts
 	if s.plan.HasIDs || s.ranking == nil {
 		s.valueCounts = &unlimitedValueCounts
@@ -20,7 +20,7 @@ func (s *searcher) loadValueCounts() {
 
 // searchOutliers ends a search with summed boosts, whose bounds do not hold for the entities with the most keywords.
 // It returns false if a concurrent write has raised the counts, so that the bounds may not have held for others either.
-func (s *searcher) searchOutliers() (areBoundsValid bool) {
+func (s *rowEvaluator) searchOutliers() (areBoundsValid bool) {
 	if s.valueCounts == &unlimitedValueCounts {
 		return true
 	}

@@ -17,6 +17,15 @@ const maxNegatedKeys = 32
 // maxTrimmedBuckets is the width, in buckets of average size, of the widest range that becomes one list.
 const maxTrimmedBuckets = 4
 
+// The cheapest way to find the matches differs from segment to segment, and most segments never reach the result.
+// So segmentPlanner queues a task for each, and chooses its posting lists only when that task runs.
+type segmentPlanner struct {
+	rowEvaluator
+
+	wordlessState
+	traversal
+}
+
 // segmentPlan is the way in which a search reads one segment.
 type segmentPlan struct {
 	segment      *ranking.Segment
@@ -37,7 +46,7 @@ type segmentPlan struct {
 	words       *wordPlan // Nil unless the search has a query.TextMatch.
 }
 
-func (s *searcher) newPlan(target *ranking.Segment, firstRank uint32) *segmentPlan {
+func (s *segmentPlanner) newPlan(target *ranking.Segment, firstRank uint32) *segmentPlan {
 	plan := s.plans.allocate()
 	*plan = segmentPlan{
 		segment: target, rankCount: uint32(target.Len()), firstRank: firstRank,
@@ -47,7 +56,7 @@ func (s *searcher) newPlan(target *ranking.Segment, firstRank uint32) *segmentPl
 }
 
 // openSegment plans a segment and queues its cursors.
-func (s *searcher) openSegment(plan *segmentPlan) {
+func (s *segmentPlanner) openSegment(plan *segmentPlan) {
 	plan.isOpen = true
 	if s.defersSegment(plan) || !s.planClauses(plan) {
 		return
@@ -66,7 +75,7 @@ func (s *searcher) openSegment(plan *segmentPlan) {
 }
 
 // planClauses adds the clauses of the text and the filters, and reports whether anything can match.
-func (s *searcher) planClauses(plan *segmentPlan) bool {
+func (s *segmentPlanner) planClauses(plan *segmentPlan) bool {
 	s.timer.chargeTime(segmentNanoseconds + len(s.text.Terms)*lookupNanoseconds)
 	if !s.planListedFilter(plan) || !s.planText(plan) || !s.planFilters(plan, s.recordFilters) {
 		return false
@@ -93,13 +102,13 @@ func (p *segmentPlan) addClause(added *clause) bool {
 	return true
 }
 
-func (s *searcher) newClause(isNegated bool) *clause {
+func (s *segmentPlanner) newClause(isNegated bool) *clause {
 	allocated := s.clauses.allocate()
 	allocated.reset(isNegated, &s.timer)
 	return allocated
 }
 
-func (s *searcher) planText(plan *segmentPlan) bool {
+func (s *segmentPlanner) planText(plan *segmentPlan) bool {
 	if !s.planTerms(plan) {
 		return false
 	}
@@ -107,7 +116,7 @@ func (s *searcher) planText(plan *segmentPlan) bool {
 }
 
 // planTerms adds the clauses of the words that every match has.
-func (s *searcher) planTerms(plan *segmentPlan) bool {
+func (s *segmentPlanner) planTerms(plan *segmentPlan) bool {
 	if plan.segment.LacksWords && s.hasText() {
 		plan.pending, s.hasMetWordless = allChecks, true
 		return true
@@ -136,7 +145,7 @@ func (s *searcher) planTerms(plan *segmentPlan) bool {
 	return true
 }
 
-func (s *searcher) planFilters(plan *segmentPlan, filters []condition) bool {
+func (s *segmentPlanner) planFilters(plan *segmentPlan, filters []condition) bool {
 	for index := range filters {
 		filter := &filters[index]
 		isNegated := filter.operator == query.OperatorNotIn
@@ -176,7 +185,7 @@ func (p *segmentPlan) isSkipped(key uint64) bool {
 
 // planRange adds the buckets that a filter on a number or timestamp overlaps, or the complement of
 // the other buckets if those are smaller. The rows decide within the buckets at the ends.
-func (s *searcher) planRange(plan *segmentPlan, filter *condition) bool {
+func (s *segmentPlanner) planRange(plan *segmentPlan, filter *condition) bool {
 	column := s.layout.FindRangeColumn(filter.field.ID)
 	if plan.prefersRows(column, filter) {
 		return true
@@ -218,7 +227,7 @@ func (p *segmentPlan) prefersRows(column int, filter *condition) bool {
 
 // shouldUsePostings reports whether reading columns has wasted as much time as the posting lists
 // of all sources cost, and whether the rest of the cursor's segment would do so again.
-func (s *searcher) shouldUsePostings(scan *cursor) bool {
+func (s *segmentPlanner) shouldUsePostings(scan *cursor) bool {
 	remainingCount := float64(scan.plan.rankCount-scan.nextRank) * scan.plan.matchRate
 	return s.hasWastedPostingsCost(s.scannedCount*columnNanoseconds) &&
 		remainingCount*columnNanoseconds > float64(s.sources.keyCount*lookupNanoseconds)
@@ -226,13 +235,13 @@ func (s *searcher) shouldUsePostings(scan *cursor) bool {
 
 // hasWastedPostingsCost reports whether the sources' posting lists would have proposed the selected
 // candidates in less than scanNanoseconds.
-func (s *searcher) hasWastedPostingsCost(scanNanoseconds int) bool {
+func (s *segmentPlanner) hasWastedPostingsCost(scanNanoseconds int) bool {
 	return scanNanoseconds > segmentNanoseconds+(s.sources.keyCount+2*s.selectedCount)*cursorNanoseconds
 }
 
 // queueSources queues a cursor for each term of each source. Where the clauses leave so few ranks that
 // testing them is cheaper, a source is instead left to the cursor over all of those ranks.
-func (s *searcher) queueSources(plan *segmentPlan) {
+func (s *segmentPlanner) queueSources(plan *segmentPlan) {
 	if (s.plan.SumsBoosts || s.hasWeights()) && s.queueSumScan(plan) {
 		return
 	}
@@ -262,7 +271,7 @@ func (s *searcher) queueSources(plan *segmentPlan) {
 	}
 }
 
-func (s *searcher) queueSource(plan *segmentPlan, source *condition) bool {
+func (s *segmentPlanner) queueSource(plan *segmentPlan, source *condition) bool {
 	if plan.segment.Bound(plan.firstRank)+source.boost < s.top.threshold {
 		return true
 	}
@@ -291,7 +300,7 @@ func (s *searcher) queueSource(plan *segmentPlan, source *condition) bool {
 
 // skipEarlierPages raises firstRank past the hits of earlier pages if the order of ranks is the
 // order of hits, so that paging through a whole collection takes linear time.
-func (s *searcher) skipEarlierPages(plan *segmentPlan) {
+func (s *segmentPlanner) skipEarlierPages(plan *segmentPlan) {
 	hasBoosts := len(s.sources.conditions) > 0 || s.sources.catchAllBoost != 0 || s.plan.SumsBoosts
 	isInRankOrder := s.ranking.HasConstantScores() && !hasBoosts && !s.hasBonus()
 	if s.plan.PageAfter == nil || !isInRankOrder {
@@ -309,7 +318,7 @@ func (s *searcher) skipEarlierPages(plan *segmentPlan) {
 }
 
 // readCurrentRow returns the row of the first current entry from rank start to before end, or nil.
-func (s *searcher) readCurrentRow(target *ranking.Segment, start, end uint32) *scoredRow {
+func (s *rowEvaluator) readCurrentRow(target *ranking.Segment, start, end uint32) *scoredRow {
 	for rank := start; rank < end; rank++ {
 		if row := s.readRow(target.Slot(rank)); row != nil && s.ranking.LoadGeneration(row.slot) <= target.Generation {
 			return row

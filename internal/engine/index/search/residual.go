@@ -15,7 +15,7 @@ import (
 // An entity passes if it meets all conditions of one alternative.
 type residualFilter [][]condition
 
-func (s *searcher) resolveResidualFilter(planned *query.Condition) (resolved residualFilter) {
+func (s *filterChecker) resolveResidualFilter(planned *query.Condition) (resolved residualFilter) {
 	if planned.Operator != query.OperatorAny {
 		return residualFilter{{s.resolveCondition(planned, 0)}}
 	}
@@ -32,7 +32,7 @@ func (s *searcher) resolveResidualFilter(planned *query.Condition) (resolved res
 }
 
 // addSourceFilter requires one of sources, for a search that needs no boosts. It reports whether anything can match.
-func (s *searcher) addSourceFilter(sources []query.Source) bool {
+func (s *filterChecker) addSourceFilter(sources []query.Source) bool {
 	var filter residualFilter
 	for index := range sources {
 		if sources[index].Operator == query.OperatorAll {
@@ -53,13 +53,13 @@ func (s *searcher) addSourceFilter(sources []query.Source) bool {
 	return len(filter) > 0 || len(sources) == 0
 }
 
-func (s *searcher) passesResidualFilter(filter residualFilter, words []uint64, record entity.Record) bool {
+func (s *filterChecker) passesResidualFilter(filter residualFilter, words []uint64, record entity.Record) bool {
 	isUnmet := func(c condition) bool { return !s.meetsCondition(&c, words, record) }
 	return slices.ContainsFunc(filter, func(alternative []condition) bool { return !slices.ContainsFunc(alternative, isUnmet) })
 }
 
 // meetsCondition is false once the search has expired.
-func (s *searcher) meetsCondition(c *condition, words []uint64, record entity.Record) bool {
+func (s *filterChecker) meetsCondition(c *condition, words []uint64, record entity.Record) bool {
 	switch {
 	case c.operator == query.OperatorExists, c.operator == query.OperatorNotExists:
 		return !s.timer.chargeTime(lookupNanoseconds) && c.field.HasValue(words, record) == (c.operator == query.OperatorExists)
@@ -75,7 +75,7 @@ func (s *searcher) meetsCondition(c *condition, words []uint64, record entity.Re
 
 // planResidualFilters adds a clause for each filter whose alternatives all have posting lists,
 // and reports whether anything can still match.
-func (s *searcher) planResidualFilters(plan *segmentPlan) bool {
+func (s *segmentPlanner) planResidualFilters(plan *segmentPlan) bool {
 	for _, filter := range s.residualFilters {
 		plan.pending |= checkFilters
 		if !s.planAlternatives(plan, filter) {
@@ -86,7 +86,7 @@ func (s *searcher) planResidualFilters(plan *segmentPlan) bool {
 }
 
 // planAlternatives adds the clause of one filter, if it is worth one, and reports whether anything can still match.
-func (s *searcher) planAlternatives(plan *segmentPlan, filter residualFilter) bool {
+func (s *segmentPlanner) planAlternatives(plan *segmentPlan, filter residualFilter) bool {
 	if !s.isWorthAClause(plan, filter) {
 		return true
 	}
@@ -122,7 +122,7 @@ func appendShortestList(lists []segment.List, plan *segmentPlan, words *text.Que
 }
 
 // isWorthAClause is false if buckets would hold over a quarter of the ranks, because a page then ends after few candidates.
-func (s *searcher) isWorthAClause(plan *segmentPlan, filter residualFilter) bool {
+func (s *segmentPlanner) isWorthAClause(plan *segmentPlan, filter residualFilter) bool {
 	lookupCount, bucketRankCount := plan.lookupCount, 0
 	for _, alternative := range filter {
 		switch listed := s.findListedCondition(plan, alternative); {
@@ -144,7 +144,7 @@ func (s *searcher) isWorthAClause(plan *segmentPlan, filter residualFilter) bool
 }
 
 // findListedCondition returns a condition whose every match is in the list of one of its terms or buckets, or nil.
-func (s *searcher) findListedCondition(plan *segmentPlan, conditions []condition) (listed *condition) {
+func (s *segmentPlanner) findListedCondition(plan *segmentPlan, conditions []condition) (listed *condition) {
 	for index := range conditions {
 		switch candidate := &conditions[index]; {
 		case candidate.operator == query.OperatorIn && candidate.field.HasTerms():
@@ -159,7 +159,7 @@ func (s *searcher) findListedCondition(plan *segmentPlan, conditions []condition
 }
 
 // hasBuckets reports whether buckets hold every match of c. A segment that is older than the field has none, and no value.
-func (s *searcher) hasBuckets(plan *segmentPlan, c *condition) bool {
+func (s *segmentPlanner) hasBuckets(plan *segmentPlan, c *condition) bool {
 	switch {
 	case c.field.Type != schema.TypeNumber && c.field.Type != schema.TypeTimestamp:
 		return false
@@ -171,7 +171,7 @@ func (s *searcher) hasBuckets(plan *segmentPlan, c *condition) bool {
 }
 
 // findBuckets iterates over the buckets that may hold a match of an In, Range or NotExists condition.
-func (s *searcher) findBuckets(plan *segmentPlan, listed *condition) iter.Seq[*segment.Bucket] {
+func (s *segmentPlanner) findBuckets(plan *segmentPlan, listed *condition) iter.Seq[*segment.Bucket] {
 	return func(yield func(*segment.Bucket) bool) {
 		buckets := plan.segment.Buckets(s.layout.FindRangeColumn(listed.field.ID))
 		s.timer.chargeTime(bucketsNanoseconds)

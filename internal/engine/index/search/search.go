@@ -6,65 +6,33 @@
 package search
 
 import (
-	"math"
-	"slices"
 	"sync"
 
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/head"
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
-	"github.com/feeddb/feeddb/internal/engine/text"
 	"github.com/feeddb/feeddb/internal/model/query"
-	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
-// searcher holds the state of one search. Its slices are reused by later ones.
+// searcher runs one search. Its slices are reused by later ones.
+//
+// It is the last of these layers. Each embeds the one before it, and so can reach only earlier ones.
+// They are embedded by value, so that reaching a field of another layer costs no load.
+//
+//	searchState       The request and the best hits so far.
+//	textMatcher       The words of a text search.
+//	filterChecker     The filters and the exclusions.
+//	sourceClassifier  The sources, their boosts and their groups.
+//	rowEvaluator      The step from a candidate to a hit.
+//	segmentPlanner    The posting lists that a search reads of each segment.
+//	headReader        The cached best entries of a ranking.
+//	traverser         The order in which candidates are proposed.
+//	approximator      The end of a search by an estimate.
+//	searcher          The choice of a strategy, and the rendering.
 type searcher struct {
-	store   *entity.Store
-	layout  *entity.Layout
-	ranking *ranking.Ranking
-	view    *ranking.View
-	scorer  ranking.Scorer
-	plan    *query.Plan
-	scope   *query.Scope
-	limit   int // Scope.Limit, unless an earlier attempt had too few candidates.
-	timer   timer
+	approximator
 
-	rowFilters, recordFilters []condition
-	residualFilters           []residualFilter
-	counters                  counterFilters // Of rowFilters.
-	listed                    listedFilter
-	exclusions                exclusionSet
-	text                      text.Query
-	words                     wordMatcher
-	requiredTerms             []uint64          // Dictionary keys that every match has.
-	signature                 ranking.Signature // Of requiredTerms.
-	memtableStart             ranking.Sequence  // The first memtable entry that the head does not cover.
-	entryIndexes              []uint16
-	usedRecordBytes           int // An estimate of the prefix of a record that the search reads.
-
-	maxBonus       float64
-	similarity     similarity
-	approximation  approximation
-	files          fileSearch
-	top            topHits
-	accepted       slotSet
-	candidateCount int
-	rejectedCount  int // Of the candidates, by rowFilters.
-	analyzer       text.Analyzer
-	unmatched      text.Query // The part of text that the values read so far of one record lack.
-	buffer         []byte
-	keys           []uint64
-	hitFormat      entity.HitFormat
-
-	slots []entity.Slot // Of the batch that is being evaluated.
-	rowBatch
-
-	sources sourceSet
-	wordlessState
-	headState
-	traversal
-	composition
+	hitFormat entity.HitFormat
 }
 
 var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
@@ -142,93 +110,15 @@ func (s *searcher) openView(heads *head.Cache) {
 	s.view.PrefetchEntries(s.memtableStart, &s.signature)
 }
 
-// hasPlanFields reports whether every field that the plan names exists and has a suitable type.
-func (s *searcher) hasPlanFields() bool {
-	fields, profile := s.layout.Fields, &s.plan.Profile
-	isFixedWidth := func(id schema.FieldID) bool { return int(id) < len(fields) && fields[id].IsFixedWidth() }
-	hasType := func(id schema.FieldID, expected schema.Type) bool {
-		return int(id) < len(fields) && fields[id].Type == expected
-	}
-	isValid := func(condition *query.Condition) bool {
-		switch condition.Operator {
-		case query.OperatorText:
-			return hasType(condition.Field, schema.TypeText)
-		case query.OperatorExists, query.OperatorNotExists:
-			return int(condition.Field) < len(fields) && !fields[condition.Field].Type.HasSetRecord()
-		}
-		hasTerms := int(condition.Field) < len(fields) && fields[condition.Field].HasTerms()
-		testsTerms := hasTerms && condition.Operator != query.OperatorRange
-		return condition.Operator == query.OperatorAll || isFixedWidth(condition.Field) ||
-			testsTerms
-	}
-	hasFields := profile.HalfLife <= 0 || isFixedWidth(profile.TimeField)
-	for _, weight := range profile.Weights {
-		hasFields = hasFields && isFixedWidth(weight.Field)
-	}
-	for _, weight := range profile.DivisorWeights {
-		hasFields = hasFields && isFixedWidth(weight.Field)
-	}
-	for index := range s.plan.Sources {
-		hasFields = hasFields && isValid(&s.plan.Sources[index].Condition)
-	}
-	hasFields = hasFields && !query.ContainsCondition(s.plan.Filters, func(filter *query.Condition) bool { return !isValid(filter) })
-	hasFields = hasFields && (s.plan.Caps.ValueHits == 0 || hasType(s.plan.Caps.ValueField, schema.TypeKeyword))
-	for _, id := range s.plan.TextMatch.FuzzyFields {
-		hasFields = hasFields && hasType(id, schema.TypeText)
-	}
-	for _, id := range s.plan.Projection.ValueFields {
-		hasFields = hasFields && hasType(id, schema.TypeKeyword)
-	}
-	if similarity := &s.plan.Similarity; similarity.IsSet() {
-		hasFields = hasFields && hasType(similarity.Field, schema.TypeVector) && fields[similarity.Field].Dimensions == similarity.Dimensions
-	}
-	return hasFields && (len(s.plan.Fields) == 0 || int(slices.Max(s.plan.Fields)) < len(fields))
-}
-
 // prepareSearch resets the searcher for its plan, and reports whether anything can match.
 func (s *searcher) prepareSearch(limit int) bool {
-	s.limit = limit
-	if s.ranking != nil {
-		s.scorer = s.ranking.Scorer
-	} else {
-		s.scorer = ranking.NewScorer(&s.plan.Profile, s.layout.Fields)
-	}
-	s.timer = timer{scope: s.scope}
+	s.resetRequest(limit)
 	s.prepareExclusions()
 	s.prepareText()
 	s.wordlessState = wordlessState{}
-	s.requiredTerms, s.usedRecordBytes = s.requiredTerms[:0], s.estimateUsedRecordBytes()
-	for _, term := range s.text.Terms {
-		s.requiredTerms = append(s.requiredTerms, entity.TermKey(entity.TextField, term))
-	}
-	s.accepted.reset(s.limit)
-	minScore := math.Inf(-1)
-	if s.scope.HasMinScore {
-		minScore = s.scope.MinScore
-	}
-	s.maxBonus = s.scope.ComputeMaxBonus(s.plan)
-	s.similarity.reset(s.plan, s.scope, s.layout)
+	s.resetRequiredTerms()
+	s.resetResult()
 	s.resetApproximation()
-	s.top.reset(s.store, s.limit, minScore, s.maxBonus)
-	s.resetRows(s.layout, &s.scorer)
-	s.slots, s.candidateCount, s.rejectedCount = s.slots[:0], 0, 0
-	s.isComposed = s.plan.IsComposed() && !s.plan.Counting.IsSet() // A count has no scores to compose.
-	if s.isComposed {
-		return s.prepareGroups() && s.prepareFilters()
-	}
-	return s.prepareSources() && s.prepareFilters()
-}
-
-// estimateUsedRecordBytes relies on records starting with the id and the keywords.
-func (s *searcher) estimateUsedRecordBytes() int {
-	if s.plan.Similarity.IsSet() {
-		return entity.TypicalRecordBytes + s.plan.Similarity.Dimensions
-	}
-	isLong := func(id schema.FieldID) bool {
-		return s.layout.Fields[id].Type == schema.TypeText || s.layout.Fields[id].Type == schema.TypeJSON
-	}
-	if s.text.NeedsVerification() || s.words.isActive() || slices.ContainsFunc(s.plan.Fields, isLong) {
-		return entity.TypicalRecordBytes
-	}
-	return 32
+	s.resetEvaluation()
+	return s.prepareClassification() && s.prepareFilters()
 }

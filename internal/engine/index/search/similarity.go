@@ -46,21 +46,21 @@ func (m *similarity) lowerBound(bound, cosine float64) float64 {
 }
 
 // requireVector adds the filter that only the entities with a vector pass.
-func (s *searcher) requireVector() {
+func (s *filterChecker) requireVector() {
 	field := s.similarity.field
 	s.recordFilters = append(s.recordFilters, s.resolveCondition(&query.Condition{Operator: query.OperatorIn, Field: field.ID, Keys: presenceKeys}, 0))
 	s.requiredTerms = append(s.requiredTerms, entity.TermKey(field.ID, entity.PresenceKey))
 }
 
 // passesCosine sets the cosine of row, and reports whether that may let it enter top. It costs less than the row's other checks.
-func (s *searcher) passesCosine(top *topHits, row *scoredRow) bool {
+func (s *rowEvaluator) passesCosine(top *topHits, row *scoredRow) bool {
 	s.loadCosine(row)
 	row.foundCount = s.files.scannedCount
 	return s.similarity.lowerBound(row.baseScore+row.boost, row.cosine) >= top.threshold
 }
 
 // loadCosine sets the cosine of row, unless the head has.
-func (s *searcher) loadCosine(row *scoredRow) {
+func (s *rowEvaluator) loadCosine(row *scoredRow) {
 	if row.template != nil && s.headDefinition.HasVectorField {
 		return
 	}
@@ -74,14 +74,14 @@ func (s *searcher) loadCosine(row *scoredRow) {
 }
 
 // defineHeadVectors is the part of defineHead for a similarity.
-func (s *searcher) defineHeadVectors() {
+func (s *headReader) defineHeadVectors() {
 	if planned := &s.plan.Similarity; s.similarity.hasTarget() && planned.Dimensions <= maxHeadDimensions {
 		s.headDefinition.VectorField, s.headDefinition.HasVectorField = planned.Field, true
 	}
 }
 
 // getHeadCosine returns that of an entry which computeOffsets has read, and whose vector is known.
-func (s *searcher) getHeadCosine(scan *runScan, index int) float64 {
+func (s *headReader) getHeadCosine(scan *runScan, index int) float64 {
 	return vector.ToCosine(scan.dots[index], s.similarity.target.Scale(), scan.run.Vectors.Scales[index])
 }
 
@@ -100,7 +100,7 @@ var zeroOffsets [maxChunkLength]float64
 
 // computeOffsets returns, for each entry of scan from start to its depth, what its cosine takes from its bound. See lowerBound.
 // Beyond minReadCount entries a search that need not be exact also removes their slack, which hardly any entity has used up since the head was built.
-func (s *searcher) computeOffsets(scan *runScan, start int) []float64 {
+func (s *headReader) computeOffsets(scan *runScan, start int) []float64 {
 	if !s.headDefinition.HasVectorField {
 		return zeroOffsets[:]
 	}

@@ -90,7 +90,7 @@ func (t *fullValueTable) findMinScore(key uint64) float64 {
 }
 
 // hasFullValue is excludesEntry for a candidate. It is false for one from a segment.
-func (s *searcher) hasFullValue(proposed candidate) bool {
+func (s *traverser) hasFullValue(proposed candidate) bool {
 	run := s.getCursor(proposed).run
 	return run != nil && s.top.valueHits > 0 && s.skipper.fullValues.excludesEntry(run, headMatch(proposed.rank).index(), proposed.bound)
 }
@@ -144,7 +144,7 @@ func (t *topHits) appendFullValueTerms(terms []uint64, bound float64) []uint64 {
 
 // skipMoreTerms plans the rest of the current group's traversal again if it can skip more terms than before: those of full
 // values and, if skipsEarlierSources is set, those of other groups. Every candidate that has been proposed must have been evaluated.
-func (s *searcher) skipMoreTerms(skipsEarlierSources bool) {
+func (s *traverser) skipMoreTerms(skipsEarlierSources bool) {
 	terms := s.top.appendFullValueTerms(s.skipper.spareTerms[:0], s.queue[0].bound)
 	valueCount := len(terms)
 	isInHead := slices.ContainsFunc(s.queue, func(queued queuedTask) bool { return s.tasks[queued.index].plan == nil })
@@ -167,7 +167,7 @@ func (s *searcher) skipMoreTerms(skipsEarlierSources bool) {
 	s.queueSegments(firstRanks)
 }
 
-func (s *searcher) appendEarlierSourceTerms(terms []uint64) []uint64 {
+func (s *sourceClassifier) appendEarlierSourceTerms(terms []uint64) []uint64 {
 	for position := range s.current.positions[0] {
 		source := s.getSource(position)
 		if keys := s.scope.ResolveKeys(&source.Condition); source.Operator == query.OperatorIn && s.layout.Fields[source.Field].HasTerms() && len(terms)+keys.Len() <= maxEnumeratedKeys {
@@ -180,7 +180,7 @@ func (s *searcher) appendEarlierSourceTerms(terms []uint64) []uint64 {
 }
 
 // listUnreadRanks returns for each segment the first rank that a queued task has not read. No task reads the head.
-func (s *searcher) listUnreadRanks() []uint32 {
+func (s *segmentPlanner) listUnreadRanks() []uint32 {
 	ranks := slices.Repeat([]uint32{math.MaxUint32}, len(s.view.Segments))
 	for _, queued := range s.queue {
 		target := s.tasks[queued.index].plan.segment
@@ -191,12 +191,12 @@ func (s *searcher) listUnreadRanks() []uint32 {
 }
 
 // selectsByValue reports whether every source of the current group lists values of the capped field, as that of followed creators does.
-func (s *searcher) selectsByValue() bool {
+func (s *sourceClassifier) selectsByValue() bool {
 	return math.IsInf(s.sources.catchAllBoost, -1) && len(s.sources.fields) == 1 && s.sources.fields[0].Field == s.top.valueField
 }
 
 // planSkippedTerms adds the clause for the skipper's terms.
-func (s *searcher) planSkippedTerms(plan *segmentPlan) {
+func (s *segmentPlanner) planSkippedTerms(plan *segmentPlan) {
 	plan.skippedTerms = s.skipper.terms
 	slices.Sort(plan.skippedTerms)
 	if s.selectsByValue() && !s.skipper.hasSourceTerms {

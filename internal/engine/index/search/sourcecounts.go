@@ -16,7 +16,7 @@ type sourceCounts struct {
 	maxBoosts []float64
 }
 
-func (s *searcher) prepareSourceCounts() {
+func (s *sourceClassifier) prepareSourceCounts() {
 	s.countedPositions, s.maxBoosts = s.countedPositions[:0], s.maxBoosts[:0]
 	if s.current == nil || !s.plan.SumsBoosts {
 		return
@@ -39,7 +39,7 @@ func (s *searcher) prepareSourceCounts() {
 }
 
 // countNeededSources returns the number of countedPositions without which no entity under baseBound reaches the threshold.
-func (s *searcher) countNeededSources(baseBound float64) (count int) {
+func (s *sourceClassifier) countNeededSources(baseBound float64) (count int) {
 	for count < len(s.maxBoosts) && baseBound+s.maxBoosts[count] < s.top.threshold {
 		count++
 	}

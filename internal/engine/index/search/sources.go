@@ -45,7 +45,7 @@ func (f *sourceField) findIndex(key uint64) uint16 {
 }
 
 // prepareSources reports whether any source can match.
-func (s *searcher) prepareSources() bool {
+func (s *sourceClassifier) prepareSources() bool {
 	set, planned := &s.sources, s.plan.Sources
 	set.conditions, set.sorted, set.catchAllBoost = set.conditions[:0], set.sorted[:0], math.Inf(-1)
 	if len(planned) == 0 {
@@ -179,7 +179,7 @@ func (f *sourceField) raiseLevels(levels []uint8, table *[1 << 16]uint8, ranks [
 }
 
 // findBoost returns the highest boost among the sources that an entity matches.
-func (s *searcher) findBoost(words []uint64, record entity.Record) float64 {
+func (s *sourceClassifier) findBoost(words []uint64, record entity.Record) float64 {
 	set, bestIndex := &s.sources, -1
 	set.assignLevels()
 	for position := 0; position < len(set.fields) && bestIndex < len(set.conditions)-1; position++ {

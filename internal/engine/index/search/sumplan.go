@@ -6,7 +6,7 @@ import "github.com/feeddb/feeddb/internal/engine/index/simd"
 const summedCandidateNanoseconds = 250
 
 // queueSumScan queues a sumScan of the current group, unless reading the rows of all its matches costs less.
-func (s *searcher) queueSumScan(plan *segmentPlan) bool {
+func (s *segmentPlanner) queueSumScan(plan *segmentPlan) bool {
 	matchCount := plan.matchRate * float64(plan.rankCount-min(plan.firstRank, plan.rankCount))
 	if s.matcher.keyCount > maxEnumeratedKeys || matchCount*summedCandidateNanoseconds < float64(s.matcher.keyCount*lookupNanoseconds) {
 		return false
@@ -28,10 +28,10 @@ func (s *searcher) queueSumScan(plan *segmentPlan) bool {
 	return true
 }
 
-func (s *searcher) hasWeights() bool { return s.isComposed && s.matcher.hasWeights }
+func (s *sourceClassifier) hasWeights() bool { return s.isComposed && s.matcher.hasWeights }
 
 // proposeSums advances a cursor with a sumScan by one window.
-func (s *searcher) proposeSums(cursor *cursor) {
+func (s *segmentPlanner) proposeSums(cursor *cursor) {
 	earlierCount, scratch := s.proposed.count(), &s.scratch
 	window, nanoseconds := cursor.sums.readWindow(cursor, s.top.threshold, &s.skipper.fullValues, scratch)
 	start, words := window.start, window.words

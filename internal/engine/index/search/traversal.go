@@ -17,6 +17,15 @@ const (
 	maxRoundNanoseconds = 200_000
 )
 
+// A search may end only when no unread entity can beat its worst hit. traverser reaches that point soonest by always running
+// the task with the highest bound, of a head or a segment. It then reads the memtables, which have no such order.
+type traverser struct {
+	headReader
+
+	signature    ranking.Signature // Of requiredTerms.
+	entryIndexes []uint16
+}
+
 // traversal is the state of the best-first search over all segments.
 type traversal struct {
 	queue    taskQueue
@@ -47,7 +56,7 @@ type task struct {
 	boost  float64
 }
 
-func (s *searcher) getCursor(candidate candidate) *cursor {
+func (s *segmentPlanner) getCursor(candidate candidate) *cursor {
 	return s.cursors.objects[candidate.cursorIndex]
 }
 
@@ -55,7 +64,7 @@ func (t *task) prioritize(rank, index uint32) queuedTask {
 	return queuedTask{t.plan.segment.Bound(rank) + t.boost, t.plan.segment.RankOffset + rank, index}
 }
 
-func (s *searcher) queueTask(added task, rank uint32) {
+func (s *segmentPlanner) queueTask(added task, rank uint32) {
 	if rank >= added.plan.rankCount {
 		return
 	}
@@ -68,7 +77,7 @@ func (s *searcher) queueTask(added task, rank uint32) {
 // searchSegments evaluates candidates in rounds of descending bounds. Each step of a round handles
 // many candidates, because a cache miss costs ten times less if it overlaps with others.
 // It returns true if it also covered the entities of the memtables.
-func (s *searcher) searchSegments() (isComplete bool) {
+func (s *traverser) searchSegments() (isComplete bool) {
 	s.beginTraversal()
 	if s.reportsCosts {
 		defer s.reportVisits()
@@ -99,7 +108,7 @@ func (s *searcher) searchSegments() (isComplete bool) {
 }
 
 // proposeRound runs tasks until there are targetCount candidates, or for maxRoundNanoseconds.
-func (s *searcher) proposeRound(targetCount int) {
+func (s *traverser) proposeRound(targetCount int) {
 	end := s.timer.total + maxRoundNanoseconds
 	isRoundOpen := func() bool { return s.proposed.count() < targetCount && s.timer.total < end }
 	for isRoundOpen() && s.hasTask() && !s.isPlanInQuestion() {
@@ -111,22 +120,15 @@ func (s *searcher) proposeRound(targetCount int) {
 
 // sizeRound returns the number of candidates to evaluate next, and the least number that a round proposes.
 // A match of a text can take thousands of postings to find, so such a round ends once the result may be full.
-func (s *searcher) sizeRound() (missingCount, minLength int) {
+func (s *traverser) sizeRound() (missingCount, minLength int) {
 	if s.hasText() {
 		return max(s.top.limit-len(s.top.hits), 1), 1
 	}
 	return s.estimateMissingCount(), minRoundLength
 }
 
-// estimateMissingCount returns the number of candidates that probably completes the result.
-// A few too many cost less than a further batch, whose cache misses would overlap with nothing.
-func (s *searcher) estimateMissingCount() int {
-	missingCount := s.top.limit - len(s.top.hits)
-	return max(missingCount+missingCount/8+2, minBatchLength)
-}
-
 // beginTraversal queues the first tasks.
-func (s *searcher) beginTraversal() {
+func (s *traverser) beginTraversal() {
 	s.resetTraversal()
 	s.resetReplanTrigger()
 	s.reportsCosts = rand.IntN(costSampleInterval) == 0
@@ -137,7 +139,7 @@ func (s *searcher) beginTraversal() {
 	}
 }
 
-func (s *searcher) resetTraversal() {
+func (s *segmentPlanner) resetTraversal() {
 	s.queue, s.tasks, s.eligible = s.queue[:0], s.tasks[:0], s.eligible[:0]
 	s.scannedCount, s.selectedCount, s.earlierCount = 0, 0, s.candidateCount
 	s.finder.timer = &s.timer
@@ -150,7 +152,7 @@ func (s *searcher) resetTraversal() {
 }
 
 // queueSegments queues each segment from its element of firstRanks, or from its start if that is nil.
-func (s *searcher) queueSegments(firstRanks []uint32) {
+func (s *segmentPlanner) queueSegments(firstRanks []uint32) {
 	s.plans.prefetchObjects(len(s.view.Segments))
 	s.prefetchSegments()
 	s.clauses.prefetchObjects(len(s.view.Segments) * len(s.requiredTerms))
@@ -164,7 +166,7 @@ func (s *searcher) queueSegments(firstRanks []uint32) {
 }
 
 // prefetchSegments overlaps the chains of cache misses with which opening each segment starts.
-func (s *searcher) prefetchSegments() {
+func (s *segmentPlanner) prefetchSegments() {
 	keys := s.requiredTerms[:min(len(s.requiredTerms), 4)]
 	for _, target := range s.view.Segments {
 		target.PrefetchBound(0)
@@ -183,20 +185,20 @@ func (s *searcher) prefetchSegments() {
 }
 
 // isPlanInQuestion reports whether the traversal should consider another strategy, or ending, before it proposes more.
-func (s *searcher) isPlanInQuestion() bool {
+func (s *traverser) isPlanInQuestion() bool {
 	return s.shouldScanCounters() || s.approximation.isCheckDue()
 }
 
-func (s *searcher) shouldScanCounters() bool {
+func (s *traverser) shouldScanCounters() bool {
 	return s.counters.isScanDue(s.timer.total) && s.hasTask()
 }
 
-func (s *searcher) hasTask() bool {
+func (s *traverser) hasTask() bool {
 	return len(s.queue) > 0 && s.queue[0].bound >= s.top.threshold && !s.timer.hasExpired
 }
 
 // runTask advances the task with the highest bound by one step.
-func (s *searcher) runTask() {
+func (s *traverser) runTask() {
 	first := s.queue[0]
 	current := &s.tasks[first.index]
 	plan := current.plan
@@ -232,14 +234,14 @@ func (s *searcher) runTask() {
 }
 
 // filterByCounters returns the ranks of a cursor to propose, and charges for proposing them.
-func (s *searcher) filterByCounters(cursor *cursor, ranks []uint32) []uint32 {
+func (s *segmentPlanner) filterByCounters(cursor *cursor, ranks []uint32) []uint32 {
 	ranks, nanoseconds := s.counters.filterRanks(ranks, cursor.segment, &s.scratch.positions)
 	s.timer.chargeTime(nanoseconds + len(ranks)*columnNanoseconds)
 	return ranks
 }
 
 // advanceCursor proposes the next candidates of a cursor over a segment.
-func (s *searcher) advanceCursor(cursor *cursor) {
+func (s *traverser) advanceCursor(cursor *cursor) {
 	earlierCount := len(s.proposed.boosted)
 	if cursor.sums != nil {
 		s.proposeSums(cursor)
@@ -257,7 +259,7 @@ func (s *searcher) advanceCursor(cursor *cursor) {
 
 // losesAllTies reports whether the entries from rank on, which with boost can at best tie with the
 // result's last hit, all have higher ids than that hit.
-func (s *searcher) losesAllTies(plan *segmentPlan, rank uint32, boost float64) bool {
+func (s *traverser) losesAllTies(plan *segmentPlan, rank uint32, boost float64) bool {
 	if boost == plan.lostBoost && rank >= plan.lostRank {
 		return true
 	}
@@ -272,7 +274,7 @@ func (s *searcher) losesAllTies(plan *segmentPlan, rank uint32, boost float64) b
 	return true
 }
 
-func (s *searcher) proposeRanks(cursor *cursor, ranks []uint32) {
+func (s *traverser) proposeRanks(cursor *cursor, ranks []uint32) {
 	if !cursor.plan.usesColumns {
 		added := s.proposed.extend(len(ranks))[:len(ranks)]
 		for index, rank := range ranks {
@@ -295,7 +297,7 @@ func toInt(condition bool) int {
 }
 
 // selectCandidates moves the proposed candidates that reach lowestBound to eligible.
-func (s *searcher) selectCandidates(lowestBound float64) {
+func (s *traverser) selectCandidates(lowestBound float64) {
 	selected := s.proposed.take(lowestBound)
 	s.selectedCount += len(selected)
 	// The head proposes no excluded entity, and most scopes have all shards of the index.
@@ -308,7 +310,7 @@ func (s *searcher) selectCandidates(lowestBound float64) {
 }
 
 // includeCandidates adds those of selected that are not excluded to eligible.
-func (s *searcher) includeCandidates(selected []candidate) {
+func (s *traverser) includeCandidates(selected []candidate) {
 	for batch := range slices.Chunk(selected, maxBatchLength) {
 		s.eligible = s.appendIncluded(s.eligible, batch)
 		s.timer.chargeTime(len(batch) * lookupNanoseconds)
@@ -316,7 +318,7 @@ func (s *searcher) includeCandidates(selected []candidate) {
 }
 
 // evaluateEligible empties eligible.
-func (s *searcher) evaluateEligible() {
+func (s *traverser) evaluateEligible() {
 	for remaining := s.proposed.sortRoughly(s.eligible); len(remaining) > 0 && !s.timer.hasExpired; {
 		batch := remaining[:0]
 		batchLength := min(max(s.estimateMissingCount(), (s.candidateCount-s.earlierCount)/4), maxBatchLength)
@@ -331,7 +333,7 @@ func (s *searcher) evaluateEligible() {
 }
 
 // evaluateCandidates makes one pass over the batch for each dependent cache miss.
-func (s *searcher) evaluateCandidates(batch []candidate) {
+func (s *traverser) evaluateCandidates(batch []candidate) {
 	s.slots = slices.Grow(s.slots, len(batch))[:len(batch)]
 	for index, candidate := range batch {
 		if cursor := s.getCursor(candidate); cursor.run != nil {
@@ -368,7 +370,7 @@ func (s *searcher) evaluateCandidates(batch []candidate) {
 }
 
 // readSegmentCandidate is readHeadCandidate for a candidate from a segment.
-func (s *searcher) readSegmentCandidate(cursor *cursor, rank uint32, slot entity.Slot) *scoredRow {
+func (s *traverser) readSegmentCandidate(cursor *cursor, rank uint32, slot entity.Slot) *scoredRow {
 	row := s.readMatchingRow(slot)
 	switch sequence := s.ranking.LoadSequence(slot); {
 	case row == nil:
@@ -386,7 +388,7 @@ func (s *searcher) readSegmentCandidate(cursor *cursor, rank uint32, slot entity
 
 // keepOutdatedRow handles an entry whose replacement has sequence. The search finds the replacement
 // if that is in its view. Otherwise the entry stands in for it, but proves nothing.
-func (s *searcher) keepOutdatedRow(row *scoredRow, sequence ranking.Sequence) {
+func (s *rowEvaluator) keepOutdatedRow(row *scoredRow, sequence ranking.Sequence) {
 	if sequence.Generation() > s.view.Generation {
 		s.keepRow(row, math.Inf(1), allChecks) // The row may now belong to another group of sources.
 	}

@@ -12,7 +12,8 @@ type Visitor func(location entity.Location, score float64, record entity.Record)
 // VisitBest is Run for a limit of any size. It passes the matches to visit instead of rendering them.
 func VisitBest(store *entity.Store, order *ranking.Ranking, plan *query.Plan, scope *query.Scope, visit Visitor) error {
 	// The searcher is not pooled, because its memory grows with the limit.
-	s := &searcher{store: store, layout: store.Layout(), ranking: order, plan: plan, scope: scope}
+	s := new(searcher)
+	s.searchState = searchState{store: store, layout: store.Layout(), ranking: order, plan: plan, scope: scope}
 	if !s.hasPlanFields() {
 		return query.ErrSchemaUnknown
 	}

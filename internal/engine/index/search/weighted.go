@@ -27,9 +27,9 @@ type weightedScan struct {
 }
 
 // needsAllSources reports whether a boost may depend on other sources than the one that the entity belongs to.
-func (s *searcher) needsAllSources() bool { return s.plan.SumsBoosts || s.matcher.hasWeights }
+func (s *sourceClassifier) needsAllSources() bool { return s.plan.SumsBoosts || s.matcher.hasWeights }
 
-func (s *searcher) combineGains(boost, gain float64) float64 {
+func (s *sourceClassifier) combineGains(boost, gain float64) float64 {
 	if s.plan.SumsBoosts {
 		return boost + gain
 	}
@@ -37,7 +37,7 @@ func (s *searcher) combineGains(boost, gain float64) float64 {
 }
 
 // computeRowBoost returns the boost of an entity that matches the sources at the ascending positions.
-func (s *searcher) computeRowBoost(positions []int, words []uint64, record entity.Record) float64 {
+func (s *sourceClassifier) computeRowBoost(positions []int, words []uint64, record entity.Record) float64 {
 	boost := s.computeRowGain(s.getSource(positions[0]), words, record)
 	for index := 1; index < len(positions) && s.needsAllSources(); index++ {
 		boost = s.combineGains(boost, s.computeRowGain(s.getSource(positions[index]), words, record))
@@ -45,7 +45,7 @@ func (s *searcher) computeRowBoost(positions []int, words []uint64, record entit
 	return boost
 }
 
-func (s *searcher) computeRowGain(source *query.Source, words []uint64, record entity.Record) float64 {
+func (s *sourceClassifier) computeRowGain(source *query.Source, words []uint64, record entity.Record) float64 {
 	if !source.IsWeighted {
 		return source.Boost
 	}
@@ -60,7 +60,7 @@ func (m *weightedSources) countWeightedBelow(position int) int {
 }
 
 // assignListWeights follows openLists, whose lists are in the order of sourceTerms.
-func (s *searcher) assignListWeights(scan *runScan) {
+func (s *headReader) assignListWeights(scan *runScan) {
 	m, lists := &s.matcher, scan.lists
 	scan.listWeights = append(scan.listWeights[:0], make([]weights.Weight, len(lists))...)
 	next := 0
@@ -97,7 +97,7 @@ func (l *headList) addToSums(scan *runScan, sources sourceMask, sums []weights.W
 }
 
 // computeWeightedBoost is computeMaskBoost for the entry at index.
-func (s *searcher) computeWeightedBoost(scan *runScan, index int) (position int, boost float64) {
+func (s *sourceClassifier) computeWeightedBoost(scan *runScan, index int) (position int, boost float64) {
 	m := &s.matcher
 	sums := scan.sums[index*m.countWeightedBelow(maxMaskedSources):]
 	remaining := uint64(scan.masks[index] | m.catchAllMask)

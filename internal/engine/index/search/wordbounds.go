@@ -31,7 +31,7 @@ type qualityLimits struct {
 }
 
 // computeMinQuality returns a quality below which an entity whose base score plus boost is at most bound cannot enter the result.
-func (s *searcher) computeMinQuality(bound float64) float64 {
+func (s *textMatcher) computeMinQuality(bound float64) float64 {
 	weight, threshold := s.words.Weight, s.top.threshold
 	if weight == 0 || math.IsInf(threshold, 0) || math.IsInf(bound, 0) {
 		return 0
@@ -73,7 +73,7 @@ func (m *wordMatcher) findLengthClass(matchedCount, penaltySum int, minQuality f
 }
 
 // filterByQuality returns, in their memory, those of a cursor's ascending ranks whose quality may be high enough.
-func (s *searcher) filterByQuality(source *cursor, ranks []uint32) []uint32 {
+func (s *traverser) filterByQuality(source *cursor, ranks []uint32) []uint32 {
 	m, plan := &s.words, source.plan
 	if len(ranks) == 0 || plan.words == nil {
 		return ranks
@@ -132,18 +132,18 @@ func (c *clause) containsRank(plan *segmentPlan, rank uint32) bool {
 	return c.getBitmap(int(rank/64)+1, plan.segment.WordCount())[rank/64]>>(rank%64)&1 != 0
 }
 
-func (s *searcher) resetReplanTrigger() {
+func (s *traverser) resetReplanTrigger() {
 	s.words.replanTrigger = geometricTrigger{start: s.timer.total, interval: minReplanNanoseconds + len(s.view.Segments)*segmentNanoseconds}
 }
 
 // isReplanDue reports whether a search with a weight has worked long enough to pay for planning its segments again.
-func (s *searcher) isReplanDue() bool {
+func (s *traverser) isReplanDue() bool {
 	trigger := &s.words.replanTrigger
 	return s.words.isActive() && s.words.Weight > 0 && s.timer.total-trigger.start >= trigger.interval
 }
 
 // replanWords evaluates all candidates, and then plans the unread ranks again if the next task would get narrower clauses.
-func (s *searcher) replanWords() {
+func (s *traverser) replanWords() {
 	trigger := &s.words.replanTrigger
 	trigger.interval = (s.timer.total - trigger.start) * 3 / 2
 	s.selectCandidates(s.top.threshold)

@@ -15,7 +15,7 @@ type wordlessState struct {
 }
 
 // defersSegment reports whether the traversal leaves a segment to searchWordRanking. Otherwise the rows of one without words are tested.
-func (s *searcher) defersSegment(plan *segmentPlan) bool {
+func (s *segmentPlanner) defersSegment(plan *segmentPlan) bool {
 	if !plan.segment.LacksWords || len(s.text.Terms) == 0 {
 		return false
 	}
@@ -28,7 +28,7 @@ func (s *searcher) defersSegment(plan *segmentPlan) bool {
 
 // searchWordRanking evaluates every entity that wordRanking lists for the search's terms and filters.
 // Its order and its bounds are of another profile, so they prove nothing.
-func (s *searcher) searchWordRanking() {
+func (s *traverser) searchWordRanking() {
 	if s.wordRanking == nil || s.wordlessBound+s.sources.maxBoost < s.top.threshold {
 		return
 	}
@@ -66,7 +66,7 @@ func preferWordRanking(order *ranking.Ranking) *ranking.Ranking {
 	return order
 }
 
-func (s *searcher) reportWordlessCost() {
+func (s *traverser) reportWordlessCost() {
 	if s.hasMetWordless {
 		s.ranking.AddWordlessCost(s.timer.total)
 	}

@@ -15,7 +15,7 @@ type wordPlan struct {
 	hasLengths bool          // It has the terms of entity.LengthKey.
 	// listsProveWords is set if every rank has the sure words exactly, and each of words whose exact list it is in.
 	listsProveWords bool
-	words           []wordLists // Of the words that any rank matches, except those that searcher.text requires.
+	words           []wordLists // Of the words that any rank matches, except those that textMatcher.text requires.
 	// sureCount is the number of the other words that every rank of the plan may match.
 	sureCount int
 	// minPenalty is the lowest sum of penalties of a rank that matches all words.
@@ -38,7 +38,7 @@ func (w *wordLists) findMinPenalty() text.Penalty {
 }
 
 // planWords follows the clauses of the required terms. It adds those of the other words, and reports whether anything can still match.
-func (s *searcher) planWords(plan *segmentPlan) bool {
+func (s *segmentPlanner) planWords(plan *segmentPlan) bool {
 	m, words := &s.words, s.words.plans.allocate()
 	minQuality := s.computeMinQuality(plan.segment.Bound(plan.firstRank) + s.sources.maxBoost)
 	*words = wordPlan{
@@ -65,7 +65,7 @@ func (s *searcher) planWords(plan *segmentPlan) bool {
 }
 
 // areListsExact reports whether the clauses of a plan prove a match, so that the search need not read any text.
-func (s *searcher) areListsExact(plan *wordPlan) bool {
+func (s *segmentPlanner) areListsExact(plan *wordPlan) bool {
 	m := &s.words
 	for index := range m.Words {
 		word := &m.Words[index]
@@ -83,7 +83,7 @@ func (s *searcher) areListsExact(plan *wordPlan) bool {
 func needsText(word text.Word) bool { return len(word.Terms) > 1 || word.NeedsVerification() }
 
 // applyExactLists tells the kept row of a current entry at rank what the lists of whole words know of it.
-func (s *searcher) applyExactLists(plan *segmentPlan, rank uint32, row *scoredRow) {
+func (s *segmentPlanner) applyExactLists(plan *segmentPlan, rank uint32, row *scoredRow) {
 	m, words := &s.words, plan.words
 	if words == nil || row.pending&checkText == 0 || m.hasOnlyFuzzyFields {
 		return
@@ -100,7 +100,7 @@ func (s *searcher) applyExactLists(plan *segmentPlan, rank uint32, row *scoredRo
 }
 
 // findWordLists leaves out the ways of matching whose penalties exceed the plan's limits.
-func (s *searcher) findWordLists(plan *segmentPlan, index int) (lists wordLists) {
+func (s *segmentPlanner) findWordLists(plan *segmentPlan, index int) (lists wordLists) {
 	word, maxPenalty := &s.words.Words[index], plan.words.limits.maxPenalty
 	if list, isFound := s.findRarestList(plan, word.Terms); isFound {
 		lists.exact = s.newClause(false)
@@ -128,7 +128,7 @@ func (s *searcher) findWordLists(plan *segmentPlan, index int) (lists wordLists)
 }
 
 // findRarestList returns the shortest list of terms, or false if the segment lacks one of them.
-func (s *searcher) findRarestList(plan *segmentPlan, terms []uint64) (_ segment.List, isFound bool) {
+func (s *segmentPlanner) findRarestList(plan *segmentPlan, terms []uint64) (_ segment.List, isFound bool) {
 	var rarest *segment.Term
 	plan.lookupCount += len(terms)
 	s.timer.chargeTime(len(terms) * cursorNanoseconds)
@@ -145,7 +145,7 @@ func (s *searcher) findRarestList(plan *segmentPlan, terms []uint64) (_ segment.
 }
 
 // uniteLists returns a clause with the lists of base, which may be nil, and those of keys. It returns base if the segment has none of keys.
-func (s *searcher) uniteLists(plan *segmentPlan, base *clause, keys []uint64) *clause {
+func (s *segmentPlanner) uniteLists(plan *segmentPlan, base *clause, keys []uint64) *clause {
 	target := plan.segment
 	s.terms, plan.lookupCount = s.terms[:0], plan.lookupCount+len(keys)
 	for batch := range slices.Chunk(keys, maxBatchLength) {
@@ -174,7 +174,7 @@ func (s *searcher) uniteLists(plan *segmentPlan, base *clause, keys []uint64) *c
 }
 
 // planLengths adds the clause of the texts that are short enough for minQuality, and reports whether anything can still match.
-func (s *searcher) planLengths(plan *segmentPlan, minQuality float64) bool {
+func (s *segmentPlanner) planLengths(plan *segmentPlan, minQuality float64) bool {
 	m, words := &s.words, plan.words
 	if words.limits.minMatches < len(m.Words) {
 		return true
@@ -191,7 +191,7 @@ func (s *searcher) planLengths(plan *segmentPlan, minQuality float64) bool {
 }
 
 // findLengthList returns the ranks with a text of a class of entity.LengthClasses or shorter, or nil if there are none.
-func (s *searcher) findLengthList(plan *segmentPlan, class int) *clause {
+func (s *segmentPlanner) findLengthList(plan *segmentPlan, class int) *clause {
 	known := &plan.words.lengthLists[class]
 	if *known == nil {
 		if *known = s.uniteLists(plan, nil, []uint64{entity.LengthKey(class)}); *known != nil {
@@ -202,7 +202,7 @@ func (s *searcher) findLengthList(plan *segmentPlan, class int) *clause {
 }
 
 // addWordClauses requires minCount of the plan's words, and reports whether anything can still match.
-func (s *searcher) addWordClauses(plan *segmentPlan, minCount int) bool {
+func (s *segmentPlanner) addWordClauses(plan *segmentPlan, minCount int) bool {
 	words := plan.words.words
 	switch {
 	case minCount <= 0:

@@ -20,10 +20,21 @@ const (
 	entryWordsNanoseconds = 25
 )
 
+// A posting list proves only that an entity had a term when its segment was built. So textMatcher holds the analyzed query,
+// and tests the current text of a candidate against it.
+type textMatcher struct {
+	searchState
+
+	text      text.Query
+	words     wordMatcher
+	analyzer  text.Analyzer
+	unmatched text.Query // The part of text that the values read so far of one record lack.
+}
+
 // wordMatcher executes a query.TextMatch. An entity's texts decide whether it matches and with which quality.
 // The index only spares the search most of those that cannot enter the result: see wordplan.go and wordbounds.go.
 type wordMatcher struct {
-	*query.TextMatch // Nil unless the plan has one. searcher.text then holds only the terms that every match has.
+	*query.TextMatch // Nil unless the plan has one. textMatcher.text then holds only the terms that every match has.
 	text.WordQuery
 	// hasOnlyFuzzyFields is set if every text field is in FuzzyFields. The lists of words do not tell the fields apart.
 	hasOnlyFuzzyFields bool
@@ -56,10 +67,10 @@ const (
 func (m *wordMatcher) isActive() bool { return m.TextMatch != nil }
 
 // hasText reports whether the search has a condition on the text fields.
-func (s *searcher) hasText() bool { return len(s.text.Terms) > 0 || s.words.isActive() }
+func (s *textMatcher) hasText() bool { return len(s.text.Terms) > 0 || s.words.isActive() }
 
 // prepareText sets text and words.
-func (s *searcher) prepareText() {
+func (s *textMatcher) prepareText() {
 	m, planned := &s.words, &s.plan.TextMatch
 	m.TextMatch = nil
 	if planned.IsSet() {
@@ -89,7 +100,7 @@ func (s *searcher) prepareText() {
 // At least inexactWordCount words of the query are whole words of none of its fields.
 //
 // The fuzzy fields come first. They are usually short titles, and decide most matches without the long descriptions beside them.
-func (s *searcher) matchesWords(record entity.Record, inexactWordCount int) bool {
+func (s *textMatcher) matchesWords(record entity.Record, inexactWordCount int) bool {
 	m := &s.words
 	m.match.Reset(&m.WordQuery)
 	for field, body := range s.layout.ListTextFields(record) {
@@ -107,7 +118,7 @@ func (s *searcher) matchesWords(record entity.Record, inexactWordCount int) bool
 	return isMatch && !s.timer.hasExpired
 }
 
-func (s *searcher) matchField(body []byte, isFuzzy bool) {
+func (s *textMatcher) matchField(body []byte, isFuzzy bool) {
 	m := &s.words
 	s.timer.chargeTime(len(m.Words)*lookupNanoseconds + len(body)*matchByteNanoseconds)
 	analyzer := s.acquireAnalyzer(len(body))
@@ -118,7 +129,7 @@ func (s *searcher) matchField(body []byte, isFuzzy bool) {
 }
 
 // needsWholeWords reports whether a field that is not fuzzy can change the match or its bonus. The entity has at most maxExactCount of the words exactly.
-func (s *searcher) needsWholeWords(body []byte, maxExactCount int) bool {
+func (s *textMatcher) needsWholeWords(body []byte, maxExactCount int) bool {
 	m := &s.words
 	_, isMatch := m.match.Evaluate(&m.WordQuery)
 	switch {
@@ -137,7 +148,7 @@ func (m *wordMatcher) computeBonus() float64 {
 }
 
 // mayMatchEntry reports false only if the memtable entry with sequence, whose base score is at most bound, cannot enter the result.
-func (s *searcher) mayMatchEntry(sequence ranking.Sequence, bound float64) bool {
+func (s *rowEvaluator) mayMatchEntry(sequence ranking.Sequence, bound float64) bool {
 	m, words := &s.words, s.view.FindWords(sequence)
 	if s.timer.chargeTime(entryWordsNanoseconds + len(m.Words)*probeNanoseconds) {
 		return false
@@ -150,7 +161,7 @@ func (s *searcher) mayMatchEntry(sequence ranking.Sequence, bound float64) bool 
 }
 
 // expandPrefix returns the expansion of the word at index, with its prefixKeys.
-func (s *searcher) expandPrefix(index int) *expansion {
+func (s *textMatcher) expandPrefix(index int) *expansion {
 	word, expanded := &s.words.Words[index], &s.words.expansions[index]
 	if expanded.hasPrefixes {
 		return expanded
@@ -172,7 +183,7 @@ func (s *searcher) expandPrefix(index int) *expansion {
 }
 
 // expandTypos returns the typoKeys of the word at index.
-func (s *searcher) expandTypos(index int) []uint64 {
+func (s *textMatcher) expandTypos(index int) []uint64 {
 	expanded := &s.words.expansions[index]
 	if !expanded.hasTypos {
 		s.words.typoFinder.VisitTypos(s.view.Vocabulary, &s.words.Words[index], s.timer.chargeTime, func(spelling []byte) {
