@@ -148,11 +148,7 @@ func (f *fixture) checkComposedSearch(plan *query.Plan, scope *query.Scope) []qu
 
 func newLoadedGenerator(t *testing.T, definition api.Schema, random *rand.Rand, seed uint64) generator {
 	g := generator{newFixture(t, definition, Options{ShardCount: 16, MaxSegmentEntities: pick(random, 0, 700)}), random, []int{2000, 6000, 150}[seed%3], 1_800_000_000}
-	g.index.BeginLoad()
-	for range g.idCount {
-		g.putEntity(g.drawID(), g.drawValues())
-	}
-	g.index.FinishLoad()
+	g.loadRandomEntities(g.idCount)
 	return g
 }
 

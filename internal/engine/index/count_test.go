@@ -32,11 +32,7 @@ func (f *fixture) checkCount(plan *query.Plan, scope *query.Scope) {
 
 func newCountedItems(t *testing.T, options Options) *generator {
 	g := &generator{newFixture(t, newTestSchema(), options), rand.New(rand.NewPCG(1, 0)), 24_000, 1_800_000_000}
-	g.index.BeginLoad()
-	for range 2 * g.idCount {
-		g.putEntity(g.drawID(), g.drawValues())
-	}
-	g.index.FinishLoad()
+	g.loadRandomEntities(2 * g.idCount)
 	for range 6000 { // Some entities get many entries.
 		g.applyRandomWrite()
 		g.putEntity(fmt.Sprint("v", g.IntN(30)), g.drawValues())

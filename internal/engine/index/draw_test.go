@@ -44,11 +44,7 @@ func TestDrawFillsItsCountWithUsualHitsOfThePool(t *testing.T) {
 	for seed := range uint64(3) {
 		options := Options{ShardCount: 5, MaxSegmentEntities: []int{0, 700, 3000}[seed]}
 		g := generator{newFixture(t, newPropertySchema(), options), rand.New(rand.NewPCG(seed, 0)), []int{150, 2000, 9000}[seed], 1_800_000_000}
-		g.index.BeginLoad()
-		for range g.idCount {
-			g.putEntity(g.drawID(), g.drawValues())
-		}
-		g.index.FinishLoad()
+		g.loadRandomEntities(g.idCount)
 		hitCount := 0
 		for range 150 {
 			for range g.IntN(60) {

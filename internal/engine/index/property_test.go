@@ -137,6 +137,15 @@ func (g *generator) drawField(types ...schema.Type) schema.FieldID {
 	}
 }
 
+// loadRandomEntities puts putCount entities in bulk. Their ids may repeat.
+func (g *generator) loadRandomEntities(putCount int) {
+	g.index.BeginLoad()
+	for range putCount {
+		g.putEntity(g.drawID(), g.drawValues())
+	}
+	g.index.FinishLoad()
+}
+
 func (g *generator) applyRandomWrite() {
 	switch id, choice := g.drawID(), g.IntN(10); {
 	case choice < 3:

@@ -97,11 +97,7 @@ func TestLoadedIndexEqualsBruteForce(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			options := Options{ShardCount: 5, MaxSegmentEntities: []int{700, 0, 3000}[seed%3]}
 			g := generator{newFixture(t, newPropertySchema(), options), random, []int{2000, 9000, 300, 1000}[seed%4], 1_800_000_000}
-			g.index.BeginLoad()
-			for range g.idCount {
-				g.putEntity(g.drawID(), g.drawValues())
-			}
-			g.index.FinishLoad()
+			g.loadRandomEntities(g.idCount)
 			hitCount := 0
 			for round := range 100 {
 				for range g.IntN(100) {

@@ -82,11 +82,7 @@ func TestTextMatchEqualsBruteForce(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			options := Options{ShardCount: 5, MaxSegmentEntities: pick(random, 0, 700)}
 			g := generator{newFixture(t, newFuzzySchema("caption"), options), random, []int{1500, 4000, 400}[seed%3], 1_800_000_000}
-			g.index.BeginLoad()
-			for range g.idCount {
-				g.putEntity(g.drawID(), g.drawValues())
-			}
-			g.index.FinishLoad()
+			g.loadRandomEntities(g.idCount)
 			hitCount := 0
 			for round := range 150 {
 				switch definition := newFuzzySchema("caption", "title"); round {

@@ -10,11 +10,7 @@ import (
 func TestFurtherProfileGetsItsWordsOnlyOnceSearchesNeedThem(t *testing.T) {
 	t.Parallel()
 	g := generator{newFixture(t, newTestSchema(), Options{ShardCount: 4, MaxSegmentEntities: 1000}), rand.New(rand.NewPCG(1, 0)), 8000, 1_800_000_000}
-	g.index.BeginLoad()
-	for range g.idCount {
-		g.putEntity(g.drawID(), g.drawValues())
-	}
-	g.index.FinishLoad()
+	g.loadRandomEntities(g.idCount)
 	first, further := g.index.findProfile(g.collection.FindProfile("hot")), g.index.findProfile(g.collection.FindProfile("top"))
 	countWordless := func(profile *indexedProfile) int {
 		defer g.index.store.Epochs.Exit(g.index.store.Epochs.Enter())

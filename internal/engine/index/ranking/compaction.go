@@ -130,7 +130,8 @@ func (r *Ranking) claimCompaction(ratio float64) (inputs []*Segment, weight int,
 	}
 	// A segment that was saved under a higher memory limit can exceed maxCompactionWeight. Queries wait for its fuzzy fields, so it gets them anyway.
 	isRequired := len(rebuildCandidates) > 0 && len(r.compactionWeights) == 0 && r.group.hasOtherFuzzyFields(rebuildCandidates[0])
-	if inputs == nil && len(rebuildCandidates) > 0 && (rebuildCandidates[0].weight <= weightLimit || isRequired) {
+	fitsWeightLimit := len(rebuildCandidates) > 0 && rebuildCandidates[0].weight <= weightLimit
+	if inputs == nil && (fitsWeightLimit || isRequired) {
 		inputs, isBehind = rebuildCandidates[:1], false
 	}
 	if inputs == nil {

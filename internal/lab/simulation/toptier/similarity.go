@@ -30,6 +30,11 @@ func (s *simulation) startSimilarityQuery() {
 		similarity.Target, similarity.FromViewer, similarity.ViewerList = nil, true, len(varied.lists)-1
 	}
 	varied.plan.Similarity = similarity
+	s.startVariation(varied, recurring)
+}
+
+// startVariation starts varied, composed one time in three, and leaves recurring unchanged.
+func (s *simulation) startVariation(varied request, recurring *template) {
 	if s.drawOneIn(3) {
 		varied = s.composeRequest(varied)
 	}

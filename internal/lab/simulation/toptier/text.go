@@ -25,10 +25,7 @@ func (s *simulation) startTextMatchQuery() {
 		match.MinWords = 1
 	}
 	varied.plan.TextMatch = match
-	if s.drawOneIn(3) {
-		varied = s.composeRequest(varied)
-	}
-	s.startRequest(varied, &template{request: recurring.request})
+	s.startVariation(varied, recurring)
 }
 
 // matchText returns what the text of the request adds to the score of an entity, and whether that matches.
