@@ -18,6 +18,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Weights](weights.md)
 - [Similarity](similarity.md)
 - [Prefixes, typos and relevance](text-match.md)
+- [Long descriptions beside a fuzzy title](whole-word-fields.md)
 - [Counting matches, and explaining omissions](counts.md)
 - [The memory of a further rank profile](further-profiles.md)
 - [Live heads](live-heads.md)
@@ -129,6 +130,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Checking the guarantees from outside](verify.md)
 - [Fault injection and the local launcher](fault-injection.md)
 - [The race detector and the invariants build](race-and-invariants.md)
+- [Splitting the store and the searcher](store-and-searcher-parts.md)
 - [Design review](design-review.md)
 - [First use](first-use.md)
 - [Stopping a router behind a load balancer](drain.md)

@@ -76,7 +76,7 @@ Shares of the answers that took over 60 ms, by the first step that passed that l
 | In the router or its socket | 1% | 9% |
 
 So new connections were not the cause. A router answers an incomplete query at 48 ms, and the way there and back takes over 22 ms once in a hundred times at a quarter of the peak, and over 34 ms at the peak.
-That way includes the tunnels of two shared machines. An idle process on the generators saw 13 pauses of 5 ms or more a second in the first trial. Whether a tunnel or a pause delayed a particular answer was not recorded.
+That way includes the tunnels of two shared machines. Idle processes on the twelve generators together saw 13 pauses of 5 ms or more a second in the first trial. Whether a tunnel or a pause delayed a particular answer was not recorded.
 
 ## The same width afterwards
 
@@ -94,4 +94,4 @@ A first attempt had generators of 4 cores, each with one thread that could not k
 
 - **99.9% is beyond these machines, even without load.** Between the trials, up to 3.5% of a router's traced scatters were incomplete, and typically 0.5%. The way from the client adds more.
 - **Two starved routers of four leave too little.** Clients do move away, but the other two are then full. More routers were not tried.
-- **40 cores need fewer wakeups.** The second cluster's storage took 39 cores at half of the peak with almost no data. Rounds of `immediate` writes and their replication are about a third of a node's socket writes.
+- **40 cores need fewer wakeups.** The second cluster's storage took 39 cores at half of the peak with almost no data. Writes and their replication are about a third of a node's socket writes.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-On [shared machines](full-size-2.md), nine in ten replies of a scatter arrived within 13 ms, and the last after 30. The hedge budget was empty, and 13% of the scatters were incomplete at a quarter of the peak.
+On [shared machines](full-size-2.md), nine in ten replies of a scatter arrived within 13 ms, and the last after 30. The hedge budget was empty, and about a tenth of the scatters were incomplete at a quarter of the peak.
 Routers compared replicas by their mean delay, and moved under one node of 64: a machine that is paused for half of the time still beats a round trip of 12 ms on average.
 
 ## Is the tail predictable?
@@ -37,12 +37,12 @@ Ten nodes called one by one would more than double a router's socket writes. So 
 
 ## On 204 machines
 
-Routers changed their variant every 8 s by the clock, and the first 2 s of each period were left out. Each figure is the share of answers that were incomplete or refused, over all routers, for 3 to 5 periods.
+Routers changed their variant every 8 s by the clock, and the first 2 s of each period were left out. Each figure is the share of answers that were incomplete or refused, over all routers, for 2 to 5 periods.
 The hosts' load moved these figures between periods by more than most variants did.
 
 | Variant | 30,000 queries/s, first trial | 60,000 | 30,000, last trial |
 |---|---|---|---|
-| Mean delays only | 5.4% | 17.8% | 1.9% (1.2 to 3.0) |
+| Mean delays only | 5.4% | 17.7% | 1.9% (1.2 to 3.0) |
 | **Tails** | 4.1% | 15.0% | **0.9% (0.5 to 1.9)** |
 | And hedges up to 25 ms of queue delay instead of 13 | 3.9% | 14.7% | |
 | And scatters up to 22 ms | 4.5% | 16.9% | |
