@@ -174,7 +174,8 @@ func (s *approximator) rejectsFirstRanks(filter condition) bool {
 	isWeighted := slices.ContainsFunc(profile.Weights, func(weight schema.Weight) bool { return weight.Field == field.ID })
 	isTimeField := profile.HalfLife > 0 && profile.TimeField == field.ID
 	hasUpperLimit := filter.operator == query.OperatorRange && filter.maximum < math.MaxUint64
-	return hasUpperLimit && (field.Type == schema.TypeCounter || isWeighted || isTimeField)
+	risesWithScore := field.Type == schema.TypeCounter || isWeighted || isTimeField
+	return hasUpperLimit && risesWithScore
 }
 
 // countReadRanks returns the number of ranks before the first unread one, whether or not they match.

@@ -234,7 +234,7 @@ func (s *approximator) planSourceClause(plan *segmentPlan) bool {
 func (s *approximator) scanLists(minCount int) {
 	f := &s.files
 	lists := s.takeBestLists()
-	for len(lists) > 0 && !s.timer.hasExpired && (s.promisesHits(lists[0]) || !s.hasScannedEnough(minCount)) {
+	for len(lists) > 0 && !s.timer.hasExpired && s.shouldScanList(lists[0], minCount) {
 		roundEnd, targetCount := f.scannedCount+f.scannedCount/8, max(2*s.estimateMissingCount(), maxBatchLength)
 		if !s.top.isFull() {
 			roundEnd = math.MaxInt
@@ -368,6 +368,10 @@ func keepListedMatches(matches []ivf.Match, bitmap []uint64) []ivf.Match {
 		count += int(bitmap[match.Rank/64] >> (match.Rank % 64) & 1)
 	}
 	return matches[:count]
+}
+
+func (s *approximator) shouldScanList(list candidate, minCount int) bool {
+	return s.promisesHits(list) || !s.hasScannedEnough(minCount)
 }
 
 // promisesHits reports whether several entries of a list score above the last hit, unless the filters reject them. Filters often
