@@ -72,3 +72,90 @@ Each node has 3 cores and gets 500 queries/s, without writes. An item takes 260 
 The [scenario](../docs/benchmark.md) `personalised` has 40 weights, a rerank of 200 with spacing, and two explored hits. With a million items and three nodes a region, all on three shared cores at 1,500 queries a second,
 a page took 1.05 to 1.37 times the servers' CPU of a standard feed in five runs. In the quietest that was 572 µs against 417. Expect a higher ratio on a busy cluster, where a feed costs less.
 In four runs one call answered 98.2% to 100% of the pages, and 95.5% to 100% under the standard writes. On an overloaded machine it was 84% and 67%.
+
+## Figures of `0d75a00` and `9abd641`
+
+These replaced the tables above, and preceded viewer copies, live heads and similarity. "This one" is the commit that each section names.
+
+### Standard workload
+
+Each cell has the median and then the worst of three runs, which alternated with 0.3.0. One load generator served both versions, and chose routers and hedged as the clients do. Latencies are p99 in ms, for writes in the worst region.
+The workload sends its batches as `eventual`, which takes about 80 ms longer with 32 nodes. Version 0.3.0 has no such class, and treats them as `immediate`.
+
+Commit `0d75a00`, with 32 storage nodes a region: `RATE=30000,60000 scripts/measure-peak.sh ./feeddb --items 10000000 --warmup 8s --duration 60s`
+
+| Version | Queries/s | Good % | Good/s per core | Late | Query | `immediate` write | Batch | Router + storage cores | Runs with every gate |
+|---|---|---|---|---|---|---|---|---|---|
+| This one | 30,000 | 99.87; 99.79 | **2,204**; 2,196 | 39; 51 | 27; 28 | 46; 66 | 137; 155 | 5.6 + 7.9 | 0 |
+| This one | 60,000 | 80.5; 74.6 | 2,212; 2,036 | 2,442; 3,648 | 49; 50 | 722; 890 | 1,358; 1,695 | 9.9 + 11.9 | 0 |
+| 0.3.0 | 30,000 | 86.9; 70.9 | 1,195; 958 | 722; 789 | 46; 49 | 108; 317 | 163; 341 | 8.0 + 13.8 | 0 |
+| 0.3.0 | 60,000 | 33.8; 19.3 | 1,001; 631 | 140,120; 324,243 | 103; 121 | 59,113; 61,833 | 59,572; 62,161 | 9.1 + 10.8 | 0 |
+
+Every run of this version missed the gates on good answers, late answers and `immediate` writes. At 60,000 each also missed that on `eventual` writes, and **`own_writes`: some feeds lacked their viewer's acknowledged write**.
+[Where the time goes](time-table.md) has the steps of a query.
+
+All further tables of three runs are from commit `9abd641`, with `--items 1000000 --warmup 8s --duration 12s`, where the benchmark asks for 60 s.
+
+| Version | Nodes a region; queries/s | Good % | Good/s per core | Late | Query | `immediate` write | Batch | Router + storage cores | Runs with every gate |
+|---|---|---|---|---|---|---|---|---|---|
+| This one | 32; 12,000 | 100; 100 | 1,395; 1,302 | 0; 0 | 13; 13 | 29; 31 | 112; 112 | 3.4 + 5.2 | 3 |
+| This one | 3; 60,000 | 99.993; 99.987 | **3,197**; 3,120 | 0; 0 | 11; 11 | 39; 46 | 58; 64 | 10.9 + 7.9 | 1 |
+| 0.3.0 | 32; 12,000 | 99.96; 99.87 | 719; 641 | 0; 0 | 27; 30 | 45; 54 | 59; 105 | 5.0 + 11.7 | 1 |
+| 0.3.0 | 3; 60,000 | 90.8; 87.3 | 2,524; 2,449 | 0; 98 | 32; 32 | 77; 81 | 88; 88 | 12.6 + 8.8 | 0 |
+
+With 3 nodes, two runs of this version missed the gate on `immediate` writes. The host withheld CPU from each table's first run of 0.3.0, and less from the second table's first run of this version.
+
+### If every write is immediate
+
+`--scenario immediate-writes` at 12,000 queries/s, with 32 nodes a region. It costs about as much as in 0.3.0, **its writes are slower**, and no run met the gate on writes.
+
+| Version | Good % | Good/s per core | Write p99 ms |
+|---|---|---|---|
+| This one | 100; 100 | 811; 746 | 63; 66 |
+| 0.3.0 | 100; 99.92 | 767; 694 | 48; 53 |
+
+### Personalised pages
+
+These runs precede the scenario's similarity, which [raises the cost](similarity.md#the-whole-page).
+`--scenario personalised --warmup 6s --duration 8s` at 20,000 queries/s, with 32 nodes a region. A page costs 2.6 feeds, and 2.8 in the worst run.
+Every run missed the gates on good answers, late answers and one call for 95% of the pages.
+
+| Query | Good % | Server CPU above idle, µs | With one call, % |
+|---|---|---|---|
+| A standard feed, without writes | 100; 100 | 265; 290 | 100; 100 |
+| [A personalised page](../docs/internals/personalised-pages.md), without writes | 99.82; 99.58 | 663; 733 | 91.2; 90.3 |
+| The same with the standard writes | 95.7; 93.9 | Not measured | 92.0; 90.9 |
+
+### A node with 62 million items
+
+One run of `feeddb bench --dense --viewers 10000 --sweep --scenario NAMES --rate 1500 --warmup 12s --duration 10s` at `9abd6416`, soon after the load.
+Each node has 3 cores and gets 500 queries/s and, except in the first row, 9,375 ops/s. An item takes 263 bytes of memory with one rank profile, and 344 with two.
+
+| Scenario | Good % | p99 ms | Time on the node, ms: median; p99 | Its CPU, with wakeups, writes and background work |
+|---|---|---|---|---|
+| `unproven-search:no_top_tier` | 100 | 2.5 | 0.05; 0.17 | 0.34 ms |
+| `for-you` | 100 | 4.2 | 0.23; 1.9 | 0.57 ms |
+| `for-you-topics`, with ten summed boosts | 100 | 11 | 1.9; **8.5** | 2.3 ms |
+| `hidden-gems`, with two counter filters | 100 | 9.7 | 2.3; **8.1** | 2.6 ms |
+| `few-views` | **98.3** | 48 | 2.4; **25** | 2.5 ms |
+
+[Sizing](../docs/sizing.md) has the times of a restart and a rebuild. [The index](../docs/internals/index.md#performance) has the cost of other queries in the index alone.
+
+### Faults
+
+`--scenario slow-machines` at 12,000 queries/s, with 32 nodes a region. Every node loses 5 to 40% of its time in short pauses.
+Only this version also gets the scenario's jitter on its links. Its first run missed the gates on good answers and refusals, as every run of 0.3.0 did.
+
+| Version | Good % | Refused, of about 144,000 | Late | `immediate` write | Batch |
+|---|---|---|---|---|---|
+| This one | 99.92; 99.74 | 0; 75 | 1; 15 | 61; 63 | 156; 157 |
+| 0.3.0 | 95.5; 93.1 | 4,795; 6,483 | 277; 1,095 | 94; 117 | 118; 120 |
+
+These are **single short runs** of earlier commits of this version unless stated, some on disturbed hosts. The killed router and the last overload preceded [their fixes](overload-collapse.md), and were not repeated at that size.
+
+| Case | Result |
+|---|---|
+| [One fault](slow-machines.md#result) at 28,000 queries/s, with 32 nodes a region | Good during it and at the return: a killed node 99.2 and 99.1%, a paused node 99.5 and 96.8%, a slow disk 99.94 and 99.75%, a killed router 95.5 and 90.4%. None blank |
+| [Overload](overload-collapse.md): 8,000 queries/s on three routers that share a core, as the median of three runs | 5,350 good a second, and 630 late of 48,000 |
+| Overload: 80,000 queries/s on 32 nodes, or 120,000 on 3 | **At most 2% good.** The load generator lacks cores at those rates, and the routers had a bug |
+| [Growth](node-write-path.md#where-the-targets-stand) on one machine, at 12,000 queries/s | **1.5% good** with 128 nodes a region, whose cores are full. **28.6%** with 8 routers a region, probably still loading their top tiers |

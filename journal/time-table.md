@@ -3,6 +3,42 @@
 **This is not at full size.** These runs are on one machine, where [full-size.md](full-size.md) has 2 billion on 216.
 [docs/benchmark.md](../docs/benchmark.md#where-the-time-goes) explains the tables that `feeddb bench` prints.
 
+## At the peak, on a disturbed host
+
+The first of three runs of `feeddb bench --items 10000000 --rate 30000,60000 --warmup 8s --duration 60s` at `b5c2ce10`, with 32 storage nodes a region and TLS. These are its 60 s at 60,000 queries/s. **The hypervisor took 1.2 cores.**
+**17.0% of the answers were good, 60% failed, 10% were incomplete, and 45% were late.** The shares overlap. The servers used 21.6 cores. The run's table was the only one kept, and it is the worst of the three: the others gave 45.8%, and 50.5% with no steal.
+
+| Step, in ms | Limit | Median | Slowest 1% |
+|---|---|---|---|
+| Feed: a call in transit | 0.6 | 2.0 | 28 |
+| The viewer's lookup on its node | 0 | 1.8 | 18 |
+| After the last reply | 0.1 | **11.6** | 31 |
+| In all, of 2,093 traced | 0.7 | 48 | 1,008 |
+| Search: in the load generator | 0 | 3.6 | **921** |
+| In the router's socket | 0 | **8.3** | 29 |
+| On a node | 0 | 2.1 | 21 |
+| If scattered, of 81: until half of the replies | 0.6 | 4.9 | 15 |
+| Until 90% of them | 0.6 | 15 | 49 |
+| Until the last | 0.6 | **39** | 50 |
+| In all, of 255 traced | 0.7 | 47 | 943 |
+| Write: a node's part | 12.8 | 45 | **1,357** |
+| Its log commit | 0.8 | 3.4 | 57 |
+| `immediate` in region a, in all | 13.4 | 106 | 3,224 |
+| `eventual` in region a, in all | 13.4 | 1,012 | 6,050 |
+
+| Cores | Computing | System calls | Waiting in a run queue |
+|---|---|---|---|
+| 6 routers | 6.2 | 2.5 | 2.3 |
+| 96 storage nodes | 10.0 | 2.9 | 59.9 |
+| Load generator | 3.1 | 1.7 | 2.0 |
+
+The machine had 3.8 cores idle and 0.2 waiting for the disk, and sent 278,000 packets a second. The top tier proved 73% of the feeds and 46% of the searches.
+The last reply never came in 84 scattered queries of 114, was slow on its node in 20, and slow in transit in 10. Five nodes accounted for 46% of them, and the three nodes named `storage-0` for 35%.
+
+**What stands in the way.** The generator used 4.8 of its 5 cores, and its send delay caused 94% of the late answers, so this table overstates the servers' latency. In the run with no steal it caused a third of 12,526.
+That run is the better evidence, and it is worse than the next section's: storage took 13.3 cores instead of 11.2, and at 30,000 queries/s 9.8 instead of 7.9. Version 0.3.0 did better on this host than on that one, so the host does not explain it.
+[Viewer copies](viewer-copy.md) and the [throttle of checkpoints](storage-tail.md) came in between. Neither was tested as the cause.
+
 ## At the peak, with frames of queries
 
 One run of `feeddb bench --items 10000000 --rate 60000 --warmup 10s --duration 60s` at `9abd6416`, with 32 storage nodes a region and TLS. The hypervisor took 0.14 cores.
