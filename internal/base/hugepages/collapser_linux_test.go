@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 var usedBuffer, unusedBuffer []byte
@@ -15,6 +17,10 @@ func TestOnlyResidentRangesAreCollapsedAndKeepTheirContent(t *testing.T) {
 		t.Skip("this system has no transparent huge pages")
 	}
 	usedBuffer, unusedBuffer = bytes.Repeat([]byte{7}, 4*hugePageBytes), make([]byte, 32*hugePageBytes)
+	// The runtime clears a new buffer, and so makes it resident, if it starts in pages that were used before.
+	if err := unix.Madvise(unusedBuffer, unix.MADV_DONTNEED); err != nil {
+		t.Fatal(err)
+	}
 	collapser.CollapsePages(now)
 	isAttempted := func(buffer []byte) bool {
 		return !collapser.attemptedAt[uintptr(unsafe.Pointer(&buffer[len(buffer)/2]))&^(hugePageBytes-1)].IsZero()
