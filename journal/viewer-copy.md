@@ -115,3 +115,16 @@ Over 18 seeds, the routing model's fault cases break a bound in 6 of 234 runs, a
 which admission then rightly refused or was a tick late to bound: it allows a burst of 16 reads whatever they cost, and a call costs 2.2 ms in the model.
 
 With 3 nodes at 60,000 queries/s, the p99 of `immediate` writes rose from 38 to 48 ms to 45 to 59 ms over a range of changes that includes the copy. The wait for it is the first suspect, and was not tested alone.
+
+## Its cost at the peak
+
+One run each on one quiet machine, in this order: 32 nodes a region, 10 million items, 60,000 queries/s for 60 s.
+
+| Version | Good | Cores: routers; storage | Good answers a second for each core |
+|---|---|---|---|
+| With the copy, and all other changes up to `35aa0dd3` | 82.0% | 8.8; 13.2 | 2,237 |
+| The same without the pause of checkpoints on a busy core | 60.2% | 9.2; 13.0 | 1,627 |
+| `7d378a79`, which has neither | 77.7% | 9.4; 11.8 | 2,198 |
+
+So the storage nodes take about 1.3 cores more, and the pause hides what that would cost. That pause was the first suspect for a [worse run on another machine](time-table.md), wrongly.
+In profiles at 40,000 queries/s, their work outside checkpoints rose by a tenth. The copy's pulls and its outbox were about 5% of their time. A build without only the copy was not run.
