@@ -36,8 +36,8 @@ The machine had 3.8 cores idle and 0.2 waiting for the disk, and sent 278,000 pa
 The last reply never came in 84 scattered queries of 114, was slow on its node in 20, and slow in transit in 10. Five nodes accounted for 46% of them, and the three nodes named `storage-0` for 35%.
 
 **What stands in the way.** The generator used 4.8 of its 5 cores, and its send delay caused 94% of the late answers, so this table overstates the servers' latency. In the run with no steal it caused a third of 12,526.
-That run is the better evidence, and it is worse than the next section's: storage took 13.3 cores instead of 11.2, and at 30,000 queries/s 9.8 instead of 7.9. Version 0.3.0 did better on this host than on that one, so the host does not explain it.
-[Viewer copies](viewer-copy.md) and the [throttle of checkpoints](storage-tail.md) came in between. Neither was tested as the cause.
+That run is the better evidence, and it is worse than the next section's: storage took 13.3 cores instead of 11.2, and at 30,000 queries/s 9.8 instead of 7.9. Version 0.3.0 did better on this host than on that of the earlier runs at 30,000, so this host was not slow in general.
+[A comparison on a third machine](viewer-copy.md#its-cost-at-the-peak) confirmed about 1.3 more storage cores, but had 82% good answers. Why this host gave 50.5% is not known.
 
 ## At the peak, with frames of queries
 
