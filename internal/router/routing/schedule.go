@@ -360,7 +360,7 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 			s.tracker.hedging.takeToken(how.priority)
 		}
 		s.hasAskedCopy = s.hasAskedCopy || unsent[index].IsCopyLookup
-		if mayLackShards := s.isListsOnly || s.hasAskedCopy; s.isLookup && mayLackShards && !unsent[index].Peer.region.isHome {
+		if s.needsWiderLookup(unsent[index].Peer) {
 			s.widenLookup(&unsent[index].Call)
 		}
 		if s.isLookup && (how.purpose != PurposeHedge || !s.tracker.hedging.isOverdrawn()) {
@@ -383,6 +383,12 @@ func (s *scheduler) sendAttempts(firstIndex int, how dispatch) {
 		s.outbox = append(s.outbox, attempt.Call)
 		s.followAttempt(attempt.Index, attempt.Shards)
 	}
+}
+
+// needsWiderLookup reports whether a call to peer is a lookup in another region, for a read that may lack the shards of the viewer's node.
+func (s *scheduler) needsWiderLookup(peer *Peer) bool {
+	mayLackShards := s.isListsOnly || s.hasAskedCopy
+	return s.isLookup && mayLackShards && !peer.region.isHome
 }
 
 // assignLane leaves a remote call on lane 0, because opening another would take too much of the deadline.
