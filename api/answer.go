@@ -12,9 +12,11 @@ type Coverage struct {
 	// MissingShards contributed nothing. The list is sorted and disjoint from StaleShards.
 	MissingShards []int `json:"missing_shards"`
 	// StaleShards contributed, but are not proven to be within 5 s of every acknowledged write.
-	StaleShards []int    `json:"stale_shards"`
-	MaxLagMS    int64    `json:"max_lag_ms"`
-	Reasons     []string `json:"reasons"`
+	StaleShards []int `json:"stale_shards"`
+	// RemoteShards were read from another region, and so may lack the latest immediate writes of this one. They do not make an answer degraded.
+	RemoteShards []int    `json:"remote_shards,omitempty"`
+	MaxLagMS     int64    `json:"max_lag_ms"`
+	Reasons      []string `json:"reasons"`
 }
 
 // QueryResponse is the response to POST /v1/query.

@@ -738,7 +738,7 @@ components:
         source: {type: string}
 
     QueryResponse:
-      description: Missing shards contributed nothing. Stale shards contributed, but may be over 5 s behind.
+      description: Missing shards contributed nothing. Stale shards contributed, but may be over 5 s behind. Remote shards were read from another region, and may lack this region's latest immediate writes.
       type: object
       additionalProperties: false
       required: [hits, degraded, missing_shards, stale_shards, max_lag_ms, reasons, viewer_missing, took_ms]
@@ -747,6 +747,7 @@ components:
         degraded: {type: boolean}
         missing_shards: {$ref: "#/components/schemas/Shards"}
         stale_shards: {$ref: "#/components/schemas/Shards"}
+        remote_shards: {$ref: "#/components/schemas/Shards"}
         max_lag_ms: {type: integer, format: int64}
         reasons: {$ref: "#/components/schemas/Reasons"}
         took_ms: {type: number}
@@ -817,6 +818,7 @@ components:
         degraded: {type: boolean}
         missing_shards: {$ref: "#/components/schemas/Shards"}
         stale_shards: {$ref: "#/components/schemas/Shards"}
+        remote_shards: {$ref: "#/components/schemas/Shards"}
         max_lag_ms: {type: integer, format: int64}
         reasons: {$ref: "#/components/schemas/Reasons"}
         took_ms: {type: number}
@@ -832,6 +834,7 @@ components:
         degraded: {type: boolean}
         missing_shards: {$ref: "#/components/schemas/Shards"}
         stale_shards: {$ref: "#/components/schemas/Shards"}
+        remote_shards: {$ref: "#/components/schemas/Shards"}
         max_lag_ms: {type: integer, format: int64}
         reasons: {$ref: "#/components/schemas/Reasons"}
         took_ms: {type: number}

@@ -63,6 +63,9 @@ func (c *configurator) configureReplica(slot slot, layout shardmap.Replicas, ori
 	if replica == nil {
 		replica = c.replicas.findOrCreate(slot)
 		replica.joinEpoch = layout.JoinEpoch(c.getMember(replica))
+		if replica.joinEpoch != 0 { // It has missed the fences until now, and could inherit a proof from before them.
+			replica.required.asOf = c.now
+		}
 		c.pipelines.logReplica(replica, replicaCreated)
 		batch := c.pipelines.getNext(PipelineLive)
 		batch.created = append(batch.created, replica)

@@ -124,3 +124,11 @@ func (f *fenceSet) hasAppliedTargets(barrier *barrier) bool {
 	}
 	return barrier.hasTargets && !slices.ContainsFunc(barrier.targets, func(target probeTarget) bool { return !target.isVisible() })
 }
+
+// FindLayoutEpoch returns the highest epoch at which layout has changed the replicas of an op's shard.
+func (w *Write) FindLayoutEpoch(layout *shardmap.Map) (epoch uint64) {
+	for index := range w.Ops {
+		epoch = max(epoch, layout.Shards[w.Ops[index].Shard].Epoch)
+	}
+	return epoch
+}

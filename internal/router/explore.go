@@ -53,23 +53,33 @@ func (a *Answer) getViewerLists() []query.KeyList {
 	return a.gather.ViewerLists()
 }
 
+// drawSource describes the replicas that drew some hits.
+type drawSource struct {
+	stale, remote shard.Set
+	maxLag        time.Duration
+}
+
 // findLookupDraw returns the draw of the last lookup that has one, or nil.
-func (a *Answer) findLookupDraw() *storageapi.DrawnHits {
+func (a *Answer) findLookupDraw() (_ *storageapi.DrawnHits, source drawSource) {
 	for _, call := range slices.Backward(a.calls) {
 		if call.failure == 0 && !call.reply.Drawn.Coverage.Serving.IsEmpty() {
-			return &call.reply.Drawn
+			drawn := &call.reply.Drawn
+			if source.stale, source.maxLag = drawn.Coverage.Stale, drawn.Coverage.MaxLag; call.RoundTrip > 0 {
+				source.remote = drawn.Coverage.Serving
+			}
+			return drawn, source
 		}
 	}
-	return nil
+	return nil, source
 }
 
 // explore adds the explored hits to the page. A position that no node has filled by deadline goes to the next ranked hit.
 func (a *Answer) explore(arrival, deadline time.Time) {
 	e, stages := &a.exploration, drawStages[:]
 	e.hits, e.memory = e.hits[:0], e.memory[:0]
-	if drawn := a.findLookupDraw(); drawn != nil && !a.IsViewerMissing { // It depends on the viewer's lists.
+	if drawn, source := a.findLookupDraw(); drawn != nil && !a.IsViewerMissing { // It depends on the viewer's lists.
 		for cursor := drawn.Hits.NewCursor(); cursor.Next(); {
-			a.addExploredHit(cursor.Hit, drawn.Coverage.Stale, drawn.Coverage.MaxLag)
+			a.addExploredHit(cursor.Hit, source)
 		}
 		stages = stages[1:]
 	}
@@ -105,13 +115,12 @@ func (a *Answer) runDrawStage(stage drawStage, arrival, deadline time.Time) {
 	}
 	a.IsTooLarge = a.IsTooLarge || drawing.IsTooLarge
 	for _, hit := range drawing.Hits {
-		a.addExploredHit(hit, drawing.Stale, drawing.MaxLag)
+		a.addExploredHit(hit, drawSource{drawing.Stale, drawing.Remote, drawing.MaxLag})
 	}
 }
 
 // addExploredHit copies a drawn hit to an open position, unless the answer has it already or lacks its shard.
-// stale and maxLag describe the replicas that drew it.
-func (a *Answer) addExploredHit(hit query.Hit, stale shard.Set, maxLag time.Duration) {
+func (a *Answer) addExploredHit(hit query.Hit, source drawSource) {
 	e, hitShard := &a.exploration, shard.ForEntity(hit.ID, a.gather.ShardCount)
 	if len(e.hits) == len(a.query.ExploredPositions) || a.Missing.Contains(hitShard) || containsID(e.hits, hit.ID) {
 		return
@@ -119,13 +128,16 @@ func (a *Answer) addExploredHit(hit query.Hit, stale shard.Set, maxLag time.Dura
 	if a.rankedPlan.Projection.IsSet && a.reranker.RenderDrawnHit(&hit) != nil {
 		return
 	}
-	if stale.Contains(hitShard) {
+	if source.remote.Contains(hitShard) {
+		a.Remote.Add(hitShard)
+	}
+	if source.stale.Contains(hitShard) {
 		a.Stale.Add(hitShard)
 		a.Reasons |= routing.ReasonReplicationLag
 	} else {
-		maxLag = min(maxLag, stream.StaleAfter) // The replica's other shards may be further behind.
+		source.maxLag = min(source.maxLag, stream.StaleAfter) // The replica's other shards may be further behind.
 	}
-	a.MaxLag = max(a.MaxLag, maxLag)
+	a.MaxLag = max(a.MaxLag, source.maxLag)
 	start := len(e.memory)
 	e.memory = append(append(append(e.memory, hit.ID...), bytes.TrimSuffix(hit.JSON, []byte("}"))...), `,"explored":true}`...)
 	e.hits = append(e.hits, query.Hit{ID: e.memory[start:][:len(hit.ID)], JSON: e.memory[start+len(hit.ID):]})

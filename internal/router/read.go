@@ -92,6 +92,7 @@ func (r *Router) BeginQuery(query *request.Query, caller Caller) *Answer {
 		preparePageSteps(query, &read)
 	}
 	read.Limit, read.ExcludeStale, read.IsUniform = query.Limit, query.ExcludeStale, !query.Plan.HasIDs
+	read.ReadsOwnWrites = query.Plan.HasIDs
 	if read.IsUniform {
 		read.Shards = shard.FullSet(read.ShardCount)
 	}
@@ -145,7 +146,7 @@ func (r *Router) ReadEntity(entity query.EntityRead, retention *schema.Retention
 	arrival := caller.ReceivedAt
 	r.bulk.recordRead(deadline, arrival)
 	read := r.describeRead(arrival, deadline)
-	read.Limit, read.Shards = 1, shard.SetOf(shard.ForEntity(entity.ID, read.ShardCount))
+	read.Limit, read.ReadsOwnWrites, read.Shards = 1, true, shard.SetOf(shard.ForEntity(entity.ID, read.ShardCount))
 	answer := answers.Get().(*Answer)
 	answer.router, answer.mailbox.task, answer.entity = r, caller.Task, storageapi.EntityRequest{EntityRead: entity}
 	answer.retentionChangedAt = retention.GetChangedAt()

@@ -82,7 +82,7 @@ func (a *Answer) encodeRelayReply(read *routing.Read) []byte {
 		ViewerLists: a.gather.ViewerLists(), IsViewerUnknown: !a.IsViewerFound, ExecutionTime: time.Since(read.Start),
 		RetentionChangedAt: a.newestRetentionChange,
 	}
-	if drawn := a.findLookupDraw(); drawn != nil {
+	if drawn, _ := a.findLookupDraw(); drawn != nil {
 		reply.Drawn = *drawn
 	}
 	a.gather.EncodeHits(&reply.Hits)

@@ -131,6 +131,11 @@ func (r *Router) runTicker(ctx context.Context) {
 		for _, probe := range r.tracker.Tick(now, r.readPolicy()) {
 			r.sendProbe(probe, now)
 		}
+		if r.acceptsWriteFrames() {
+			for _, probe := range r.tracker.SelectIndirectProbes(now) {
+				r.sendIndirectProbe(probe)
+			}
+		}
 		r.skipsTopTier.Store(r.HasPolicy != nil && r.HasPolicy("no_top_tier"))
 		top.updateSubscriptions(ctx, r.Meta.Current().Map, now)
 		r.updateReadiness(now.Sub(start))
@@ -169,6 +174,18 @@ func (r *Router) sendProbe(probe routing.Probe, sentAt time.Time) {
 		case reply.Decode(body) == nil:
 			r.clock.recordSample(peer.ID, hlc.Sample{Wall: reply.Now, Reading: reply.Reading}, sentAt)
 			r.tracker.ObserveProbe(peer, &reply, sentAt, time.Now())
+		}
+	})
+}
+
+// sendIndirectProbe uses the connection that forwarded fences take.
+func (r *Router) sendIndirectProbe(probe routing.IndirectProbe) {
+	request := storageapi.ForwardRequest{Target: probe.Target.ID, Method: storageapi.MethodPing}
+	r.Transport.Go(probe.Witness.ID, transport.ClassWrite, storageapi.MethodForward, request.AppendTo(nil), probeTimeout, func(body []byte, err error) {
+		defer transport.Release(body)
+		var reply storageapi.WriteReply
+		if err == nil && reply.Decode(body) == nil && len(reply.Failures) == 0 {
+			r.tracker.ObserveIndirectReply(probe, time.Now())
 		}
 	})
 }

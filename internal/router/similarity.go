@@ -26,6 +26,9 @@ func (a *Answer) addTargetCoverage() {
 		return
 	}
 	a.MaxLag = max(a.MaxLag, a.query.TargetLag)
+	if a.query.IsTargetRemote {
+		a.Remote.Add(shard.ForEntity(a.query.TargetID, a.gather.ShardCount))
+	}
 	if a.query.IsTargetStale {
 		a.Stale.Add(shard.ForEntity(a.query.TargetID, a.gather.ShardCount))
 		a.Reasons |= routing.ReasonReplicationLag

@@ -155,6 +155,9 @@ func (r *Router) Write(batch *request.Batch, caller Caller) (routing.WriteResult
 		for index := range outcomes {
 			state.write.HandleOutcome(&outcomes[index], now)
 		}
+		if source, found := state.write.FindNewerMapSource(); found {
+			r.Meta.Refresh(source)
+		}
 	}
 	result := state.write.Finish()
 	r.metrics.acknowledgedOps.Add(uint64(len(batch.Ops) - len(result.Failures)))

@@ -87,10 +87,8 @@ func (r *Router) sendFrame(frame *routing.WriteFrame) {
 	if cap(body) > maxRetainedFrameBytes {
 		frame.Body = nil
 	}
-	if frame.IsCopyFence {
-		method = storageapi.MethodCopyFence
-	} else if frame.IsFence {
-		method = storageapi.MethodFence
+	if frame.FenceMethod != 0 {
+		method = transport.Method(frame.FenceMethod)
 	} else if !r.acceptsWriteFrames() { // It was false when the frame was built too, so the frame has one request.
 		method, body = storageapi.MethodWrite, body[storageapi.WriteFrameHeaderSize:]
 	}

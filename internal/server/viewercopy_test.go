@@ -197,3 +197,54 @@ func TestViewerCopyOpensAfterItsNodeHasLoaded(t *testing.T) {
 	assertion.RequireNoError(t, cluster.Heal())
 	assertion.WaitUntil(t, time.Minute, "the node has a copy again", hasCopy)
 }
+
+// The second router still reads the node that the first cannot reach: the viewer's own, or that of its copy.
+func TestWriteOfCutOffRouterIsInTheOtherRoutersFeed(t *testing.T) {
+	t.Parallel()
+	const itemCount = 10
+	cluster := clustertest.Start(t, localcluster.Options{NodesPerRegion: 3, RoutersPerRegion: 2, ShardCount: copyShardCount, Network: "near"})
+	var routers [2]*client.Client
+	for index, url := range cluster.GetRouterURLs("a") {
+		options := cluster.GetClientOptions("a")
+		options.URLs, options.FallbackURLs = []string{url}, nil
+		var err error
+		routers[index], err = client.New(options)
+		assertion.RequireNoError(t, err)
+	}
+	v := &viewerCopyTest{T: t, cluster: cluster, router: routers[0]}
+	for number := 0; len(v.viewers) == 0; number++ {
+		if id := fmt.Sprint("u", number); shard.ForEntity([]byte(id), copyShardCount) == 0 {
+			v.viewers = append(v.viewers, id)
+		}
+	}
+	for name, definition := range map[string]api.Schema{
+		"videos": {Fields: map[string]api.Field{"views": {Type: "counter"}}, RankProfiles: map[string]api.RankProfile{"top": {Weights: map[string]float64{"views": 1}}}},
+		"users":  {Fields: map[string]api.Field{"hidden": {Type: "set"}}},
+	} {
+		_, err := v.router.PutSchema(t.Context(), name, definition)
+		assertion.RequireNoError(t, err)
+	}
+	for number := range 2 * itemCount {
+		v.write(api.Op{Collection: "videos", ID: fmt.Sprint(itemMarker, number), Initial: map[string]int64{"views": 1}})
+	}
+	hideAndQuery := func() {
+		for range itemCount {
+			item := fmt.Sprint(itemMarker, len(v.hidden))
+			v.hidden = append(v.hidden, item)
+			v.write(api.Op{Collection: "users", ID: v.viewers[0], Add: map[string][]string{"hidden": {item}}})
+			page, _ := routers[1].Query(t.Context(), api.QueryRequest{
+				Collection: "videos", Limit: 2 * itemCount, DeadlineMS: 2000, Viewer: &api.Viewer{Collection: "users", ID: v.viewers[0]}, Exclude: &api.Exclude{ViewerFields: []string{"hidden"}},
+			})
+			if page != nil && !page.Degraded && slices.ContainsFunc(page.Hits, func(hit api.Hit) bool { return hit.ID == item }) {
+				t.Errorf("the page with %+v shows the hidden item %s", page.Coverage, item)
+			}
+		}
+	}
+	assertion.RequireNoError(t, cluster.AddPartition(fault.Partition{From: "a-router-0", To: viewerNode}))
+	assertion.RequireNoError(t, cluster.AddPartition(fault.Partition{From: "b", To: viewerNode})) // It gets the origin's entries late, through c.
+	hideAndQuery()
+	assertion.RequireNoError(t, cluster.Heal())
+	v.stopViewerNode()
+	assertion.RequireNoError(t, cluster.AddPartition(fault.Partition{From: "a-router-0", To: copyNode}))
+	hideAndQuery()
+}

@@ -1,6 +1,7 @@
 package storagenode
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -9,6 +10,37 @@ import (
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 	"github.com/feeddb/feeddb/internal/rpc/transport"
 )
+
+// forwardTimeout exceeds the longest fence, which ends a lease after its own timeout.
+const forwardTimeout = 3 * time.Second
+
+// handleForward uses the connection for replication, which is open between partners.
+func (n *Node) handleForward(call *transport.Request) {
+	var request storageapi.ForwardRequest
+	if err := request.Decode(call.Body); err != nil {
+		call.ReplyError(err)
+		return
+	}
+	n.options.Transport.Go(request.Target, transport.ClassReplication, transport.Method(request.Method), request.Body, forwardTimeout, func(body []byte, err error) {
+		transport.Release(body)
+		var reply storageapi.WriteReply
+		if isQueued := errors.Is(err, transport.ErrTimeout) || errors.Is(err, transport.ErrQueueFull); errors.Is(err, transport.ErrNotSent) && !isQueued {
+			reply.Failures = append(reply.Failures, storageapi.FailureTargetDown)
+		} else if err != nil {
+			reply.Failures = append(reply.Failures, storageapi.FailureTargetSilent)
+		}
+		call.Reply(reply.AppendTo(nil))
+	})
+}
+
+// findLayoutEpoch returns the storageapi.WriteReply.LayoutEpoch of a finished write.
+func (n *Node) findLayoutEpoch(pending *pendingWrite) uint64 {
+	state := n.options.Meta.Current()
+	if pending.frame.IsEventual || !state.Catalog.HasOpFormat4() {
+		return 0
+	}
+	return pending.write.FindLayoutEpoch(state.Map)
+}
 
 func (n *Node) handleFence(call *transport.Request) {
 	fence := &replication.Fence{Caller: call}

@@ -167,7 +167,7 @@ func (n *Node) finishWrite(pending *pendingWrite) {
 		// The router may have another shard map, with no voter in reach. A refresh updates whichever is older.
 		n.options.Meta.Refresh(pending.call.From)
 	}
-	pending.write.Reply.ViewerCopy = storageapi.ViewerCopyUnaffected
+	pending.write.Reply.ViewerCopy, pending.write.Reply.LayoutEpoch = storageapi.ViewerCopyUnaffected, n.findLayoutEpoch(pending)
 	if !pending.frame.IsEventual {
 		pending.appliedAt = pending.getAppliedTime()
 		pending.write.Reply.ViewerCopy = n.checkViewerCopy(pending)

@@ -77,6 +77,6 @@ export class WriteError extends FeedDBError {
 }
 
 /** @internal */
-export function getCoverage({ degraded, missing_shards, stale_shards, max_lag_ms, reasons }: Coverage): Coverage {
-  return { degraded, missing_shards, stale_shards, max_lag_ms, reasons };
+export function getCoverage({ degraded, missing_shards, stale_shards, remote_shards, max_lag_ms, reasons }: Coverage): Coverage {
+  return { degraded, missing_shards, stale_shards, ...(remote_shards && { remote_shards }), max_lag_ms, reasons };
 }

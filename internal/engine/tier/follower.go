@@ -30,6 +30,7 @@ var errCollectionDeleted = errors.New("a collection of the subscription was dele
 // The driver sends the result of AppendPoll, passes the reply to ApplyUpdate, and repeats that. After a failed call,
 // or any error but ErrCatalogBehind, it closes the Follower and starts another.
 type Follower struct {
+	holdsWrites      bool // It never changes.
 	copy             *Copy
 	poll             poll
 	polledAt         time.Time
@@ -46,7 +47,7 @@ type Follower struct {
 // Follow starts to follow shards, which no open Follower may have. subscriptionID must be random.
 // holdsWrites is set for a node of the router's region.
 func (c *Copy) Follow(subscriptionID uint64, shards shard.Set, holdsWrites bool) *Follower {
-	f := &Follower{copy: c, activeHoldTime: chooseHoldTime(shards, c.ShardCount), poll: poll{subscriptionID: subscriptionID, shards: shards, holdsWrites: holdsWrites}}
+	f := &Follower{copy: c, holdsWrites: holdsWrites, activeHoldTime: chooseHoldTime(shards, c.ShardCount), poll: poll{subscriptionID: subscriptionID, shards: shards, holdsWrites: holdsWrites}}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.followers, f.droppedCount = append(c.followers, f), c.collections.Load().droppedCount

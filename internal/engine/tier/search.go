@@ -142,6 +142,9 @@ func (s *Search) SearchShards(shards shard.Set, lists []query.KeyList, limit int
 	return query.Hits{}, stream.Coverage{}
 }
 
+// ListRemoteShards returns the shards that the copy followed in another region at the last SearchShards, which must have served some.
+func (s *Search) ListRemoteShards() shard.Set { return s.view.remoteShards }
+
 func (s *Search) yieldOrStop() {
 	s.yieldCount++
 	if s.yieldCount >= maxYields || (s.TimeLimit > 0 && time.Duration(s.yieldCount)*yieldInterval >= s.TimeLimit) {

@@ -46,6 +46,7 @@ type view struct {
 	generation        uint64
 	createdAt, expiry time.Time
 	coverage          stream.Coverage // At createdAt.
+	remoteShards      shard.Set       // Those whose source holds no writes for the copy.
 	currentLag        time.Duration   // The MaxLag of the shards that are not stale.
 	tails             []tail
 	tries             map[profileKey]*termTrie[indexedRule]
@@ -72,6 +73,9 @@ func (c *Copy) getView(now time.Time) *view {
 		}
 		v.tails, v.expiry = append(v.tails, tail{shards, s.bounds}), selectEarlier(v.expiry, s.getExpiry())
 		v.coverage.Serving, v.coverage.Stale = v.coverage.Serving.Union(shards), v.coverage.Stale.Union(s.stale)
+		if !follower.holdsWrites {
+			v.remoteShards = v.remoteShards.Union(shards)
+		}
 		v.currentLag = max(v.currentLag, s.currentLag+now.Sub(s.asOf))
 		v.coverage.MaxLag = max(v.coverage.MaxLag, max(s.currentLag, s.staleLag)+now.Sub(s.asOf))
 	}

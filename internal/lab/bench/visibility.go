@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -82,9 +83,26 @@ func (t *trial) waitForProbeTime(ctx context.Context) bool {
 
 func (t *trial) waitUntilVisible(ctx context.Context, connection Connection, run *phaseRun, probe *visibilityProbe) {
 	attempt := &queryAttempt{drawnQuery: drawnQuery{query: probe.query}}
-	for start := time.Now(); time.Since(start) < visibilityTimeout; {
-		if t.sendAndCheck(connection, attempt) && len(attempt.answer.MissingShards) == 0 && probe.isVisible(attempt.answer.Hits) {
+	start, outcomeCounts := time.Now(), map[string]int{}
+	defer func() {
+		if lag := time.Since(start); lag > time.Second {
+			run.updateMeasurements(sharedRecorder, func(m *measurements) {
+				m.OtherErrors = appendExamples(m.OtherErrors, fmt.Sprintf("a probe of an op of kind %d ended after %v, and its queries were %v", probe.op.Kind, lag.Round(time.Millisecond), outcomeCounts))
+			})
+		}
+	}()
+	for time.Since(start) < visibilityTimeout {
+		switch isAnswered := t.sendAndCheck(connection, attempt); {
+		case !isAnswered:
+			outcomeCounts["failed"]++
+		case len(attempt.answer.MissingShards) > 0:
+			outcomeCounts["incomplete"]++
+		case probe.isVisible(attempt.answer.Hits):
 			return
+		case attempt.answer.Degraded:
+			outcomeCounts["stale"]++
+		default:
+			outcomeCounts["without the op"]++
 		}
 		if attempt.answerErr != nil {
 			run.updateMeasurements(sharedRecorder, func(m *measurements) {

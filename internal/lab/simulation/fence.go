@@ -1,10 +1,8 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
-	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
@@ -30,17 +28,22 @@ func (p *process) finishFence(fence *replication.Fence) {
 	fence.Caller.(func([]byte))(new(storageapi.WriteReply).AppendTo(nil))
 }
 
-// expectVisibility runs when r acknowledges an immediate op. From then on the replica of r's region must have it or be stale.
-// That is not promised if r cannot reach that replica although it runs, nor while replicas move.
-func (r *router) expectVisibility(op *op, firstMap *shardmap.Map) {
-	w := r.world
-	for _, id := range r.shardMap.Shards[op.entity.shard].Full {
-		home := w.findNode(id)
-		if home.region == r.host.region && !r.isCutOffFrom(home) && !r.mayBeMoving(op, home, firstMap) {
-			home.visibleOps = append(home.visibleOps, op)
-			if home.process != nil && home.isRunning() {
-				home.process.checkVisibility()
-			}
+// expectVisibility runs when r acknowledges an immediate op. From then on no node of r's region may serve its shard as current without it,
+// whichever shard map that node has. That is not promised for a node that runs, but that neither r nor its witnesses may have reached.
+func (r *router) expectVisibility(op *op) {
+	for _, home := range r.world.nodes {
+		if home.region != r.host.region || r.isCutOffFrom(home) || r.isCutOffWithoutWitness(home) {
+			continue
+		}
+		home.visibleOps = append(home.visibleOps, op)
+		if r.world.hasViewerCopies && op.kind != opIncrement {
+			home.copiedOps = append(home.copiedOps, op)
+		}
+		if home.isRunning() {
+			home.process.checkVisibility()
+		}
+		if home.isRunning() && r.world.hasViewerCopies {
+			home.process.viewers.checkCopiedOps()
 		}
 	}
 }
@@ -48,14 +51,6 @@ func (r *router) expectVisibility(op *op, firstMap *shardmap.Map) {
 func (r *router) isCutOffFrom(peer *node) bool {
 	w := r.world
 	return w.now < max(w.lastLossAt[r.host.index][peer.index], w.lastLossAt[peer.index][r.host.index])+lossMemoryTime
-}
-
-// mayBeMoving reports whether home may have become the region's replica of op's shard after the router had firstMap, or not know that it is.
-func (r *router) mayBeMoving(op *op, home *node, firstMap *shardmap.Map) bool {
-	isReplicaIn := func(shardMap *shardmap.Map) bool {
-		return shardMap != nil && slices.Contains(shardMap.Shards[op.entity.shard].Full, home.ID)
-	}
-	return !isReplicaIn(firstMap) || !isReplicaIn(home.disk.metadata.shardMap)
 }
 
 // checkVisibility runs whenever a query could read the process: at an acknowledgement, and before and after each of its steps.

@@ -71,7 +71,7 @@ var routingBugs = []plantedBug{
 		{File: "internal/replication/write.go", Old: "w.scheduleWrite(write.PushDelay)", New: "w.scheduleWrite(min(write.PushDelay, 1) * storageapi.MaxEventualRoundInterval)"},
 	}}, "push delay"},
 	{mutation.NewBug("check the connection only before the wait", "router/routing/writeframe.go", "!request.owner.IsAbandoned(now)", "true"), "abandonment"},
-	{mutation.NewBug("send no fence", "router/routing/writefence.go", "w.addFencesAt(index, reply, false)", ""), "read your writes"},
+	{mutation.NewBug("send no fence", "router/routing/writefence.go", "w.addFencesAt(ops, false, now)", ""), "read your writes"},
 }
 
 // routingRuleBugs each remove one rule of the failover.
@@ -104,11 +104,14 @@ var counterSetRuleBugs = []plantedBug{
 var viewerCopyBugs = []plantedBug{
 	{mutation.SendNoCopyFence, "read your writes"},
 	{mutation.NewBug("keep copied lists without their shard", "router/routing/viewercopy.go", "if !g.hasCopiedLists {", "if true {"), "viewer"},
+	{mutation.NewBug("fence no moving replica", "router/routing/writefence.go", "range moving {", "range moving[:0] {"), "read your writes"},
 }
 
 // viewerCopyRuleBugs are further ones, which only -all-bugs plants.
 var viewerCopyRuleBugs = []plantedBug{
-	{mutation.NewBug("trust another region's confirmation", "router/routing/writefence.go", " || isRemote && reply.ViewerCopy == storageapi.ViewerCopyConfirmed", ""), "read your writes"},
+	{mutation.NewBug("trust another region's confirmation", "router/routing/writefence.go", " && ops.origin == home", ""), "read your writes"},
+	{mutation.NewBug("join with an inherited proof", "replication/configure.go", "replica.required.asOf = c.now", ""), "read your writes"},
+	{mutation.NewBug("fence by the router's own map", "router/routing/writefence.go", "ops.layoutEpoch <= w.tracker.moves.mapEpoch", "true"), "read your writes"},
 	{mutation.NewBug("confirm a write that was only sent", "storagenode/follower/outbox.go", ", mirror.processedCount < mirror.servedCount:", ":"), "read your writes"},
 	{mutation.NewBug("end a fence with an earlier pull", "storagenode/follower/viewerlease.go", " && fence.startedAt <= requestedAt", ""), "read your writes"},
 	{mutation.NewBug("abandon a fence without a lapse", "storagenode/follower/viewerlease.go", "state.lease.recordLapse(now)", "_ = state"), "read your writes"},
@@ -118,6 +121,16 @@ var viewerCopyRuleBugs = []plantedBug{
 	{mutation.NewBug("apply an entry after a gap", "storagenode/follower/protocol.go", "return e.follows(applied) && ", "return "), "set|read your writes"},
 	{mutation.NewBug("keep an entry that its origin lost", "storagenode/follower/viewerlease.go", "c.measureLead(proof, provenAt) > maxViewerLeadTime", "false"), "convergence"},
 	{mutation.NewBug("copy the counters' traffic", "storagenode/follower/selection.go", "!f.op.Commutes()", "true"), "copy traffic"},
+}
+
+// routerCutBugs each end a fence at a node that only the write's router cannot reach.
+var routerCutBugs = []plantedBug{
+	{mutation.NewBug("take the router's silence for a pause", "router/routing/writefence.go", "call.Peer.hasExpiredLease(now)", "call.Peer.hasBeenSilentFor(minFenceSilence, now)"), "read your writes"},
+}
+
+// routerCutRuleBugs are further ones, which only -all-bugs plants.
+var routerCutRuleBugs = []plantedBug{
+	{mutation.NewBug("take the router's refused connection for a stop", "router/routing/writefence.go", "failure == storageapi.FailureTargetDown", "true"), "read your writes"},
 }
 
 // weightsBugs each give a weights field a wrong map.
@@ -166,13 +179,17 @@ func TestPlantedViewerCopyBugsAreCaught(t *testing.T) {
 	checkPlantedBugs(t, "TestViewerCopySeeds", viewerCopyBugs, viewerCopyRuleBugs)
 }
 
+func TestPlantedRouterCutBugsAreCaught(t *testing.T) {
+	checkPlantedBugs(t, "TestRouterCutSeeds", routerCutBugs, routerCutRuleBugs)
+}
+
 func TestPlantedWeightsBugsAreCaught(t *testing.T) {
 	checkPlantedBugs(t, "TestWeightsSeeds", weightsBugs, weightsRuleBugs)
 }
 
 // TestPlantedBugsApply also covers the bugs that only -all-bugs compiles.
 func TestPlantedBugsApply(t *testing.T) {
-	for _, bug := range slices.Concat(promiseBugs, ruleBugs, routingBugs, routingRuleBugs, counterSetBugs, counterSetRuleBugs, weightsBugs, weightsRuleBugs, invariantBugs, invariantRuleBugs, viewerCopyBugs, viewerCopyRuleBugs) {
+	for _, bug := range slices.Concat(promiseBugs, ruleBugs, routingBugs, routingRuleBugs, counterSetBugs, counterSetRuleBugs, weightsBugs, weightsRuleBugs, invariantBugs, invariantRuleBugs, viewerCopyBugs, viewerCopyRuleBugs, routerCutBugs, routerCutRuleBugs) {
 		bug.WriteOverlay(t)
 	}
 }

@@ -42,6 +42,9 @@ func (w *world) runWithRouters() {
 	}
 	w.runUntil(w.scenario.faultsStartAt)
 	w.startFaults()
+	if w.hasRouterCuts {
+		w.repeat(500*time.Millisecond, w.cutRouterLink)
+	}
 	if !w.scenario.isSingleFault {
 		w.repeat(3*time.Second, w.pauseRouter)
 		w.repeat(10*time.Second, w.startShortages)
@@ -178,10 +181,7 @@ func (s *session) sendBatch(via *router, isEventual bool, ops []*op, expiresAt i
 				s.world.checkRoutedAcknowledgement(op, result.Timestamp, isEventual)
 			}
 			if op != nil && !isEventual {
-				via.expectVisibility(op, batch.firstMap)
-			}
-			if op != nil && !isEventual && s.world.hasViewerCopies {
-				via.expectCopyVisibility(op, batch.firstMap)
+				via.expectVisibility(op)
 			}
 		}
 		finish(result)

@@ -27,6 +27,7 @@ type router struct {
 	tracker     *routing.Tracker
 	queue       routing.WriteQueue
 	pausedUntil time.Duration
+	cut         routerCut
 }
 
 // routedBatch is one request to a router. It implements routing.WriteOwner.
@@ -37,8 +38,7 @@ type routedBatch struct {
 	ops      []*op
 	isClosed bool // The client has closed its connection.
 	finish   func(routing.WriteResult)
-	firstMap *shardmap.Map // The router's, when the batch began.
-	wakeAt   time.Time     // Of the newest event for Advance.
+	wakeAt   time.Time // Of the newest event for Advance.
 }
 
 func (w *world) startRouters() {
@@ -92,6 +92,9 @@ func (r *router) tick() {
 			reply(func() { r.tracker.ObserveProbe(probe.Peer, &health, sentAt, r.readClock()) })
 		})
 	}
+	for _, probe := range r.tracker.SelectIndirectProbes(sentAt) {
+		r.sendIndirectProbe(probe)
+	}
 	r.scheduleStep(routing.TickInterval, r.tick)
 }
 
@@ -99,10 +102,12 @@ func (r *router) tick() {
 // It returns false if the peer refuses the connection.
 func (r *router) callNode(peer *routing.Peer, serve func(server *process, reply func(step func()))) bool {
 	w, to := r.world, r.world.findNode(peer.ID)
-	server := to.process
-	if server == nil {
+	server, isCut := to.process, r.cut.node == to && w.now < r.cut.until
+	if server == nil || isCut && r.cut.isRefused {
 		r.tracker.ObserveDisconnect(peer, r.readClock())
 		return false
+	} else if isCut {
+		return true
 	}
 	w.transmitOnConnection(r.host.endpoint, to.endpoint, func() {
 		server.run(func() {
@@ -136,7 +141,6 @@ func (r *router) addBackgroundLoad(isEventual bool) {
 }
 
 func (b *routedBatch) start() {
-	b.firstMap = b.router.shardMap
 	b.Begin(b.router.tracker, &b.request, b.router.readClock())
 	b.JoinRounds(true)
 	b.advance()
@@ -209,8 +213,8 @@ func (r *router) sendDueFrames() {
 
 func (r *router) sendFrame(frame *routing.WriteFrame) {
 	body, sentAt, hasEnded := bytes.Clone(frame.Body), frame.SendAt.Sub(wallClockStart), false
-	isFence, isCopyFence := frame.IsFence, frame.IsCopyFence
-	if !isFence {
+	method := frame.FenceMethod
+	if method == 0 {
 		r.world.checkNoAbandonedOp(body)
 	}
 	endOnce := func(end func()) {
@@ -221,13 +225,10 @@ func (r *router) sendFrame(frame *routing.WriteFrame) {
 	}
 	isSent := r.callNode(frame.Peer, func(origin *process, reply func(func())) {
 		finish := func(encoded []byte) { reply(func() { endOnce(func() { frame.Finish(encoded) }) }) }
-		switch {
-		case isCopyFence:
-			origin.viewers.beginFence(body, finish)
-		case isFence:
-			origin.beginFence(body, finish)
-		default:
+		if method == 0 {
 			origin.submitFrame(body, sentAt, finish)
+		} else {
+			origin.serveFenceCall(method, body, finish)
 		}
 	})
 	if isSent {
@@ -253,6 +254,9 @@ func (p *process) submitFrame(body []byte, sentAt time.Duration, reply func([]by
 		received.replyToRouter = func(finished storageapi.WriteReply) {
 			if p.viewers != nil && !frame.IsEventual {
 				finished.ViewerCopy = p.viewers.checkWrite(received)
+			}
+			if !frame.IsEventual {
+				finished.LayoutEpoch = received.write.FindLayoutEpoch(p.disk.metadata.shardMap)
 			}
 			replies.Replies[index] = finished
 			if unfinishedCount--; unfinishedCount == 0 {

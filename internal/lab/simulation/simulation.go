@@ -31,6 +31,8 @@ const (
 	firstRoutedSeed = 1_000_000_000_000
 	// firstViewerCopySeed is the lowest routed seed whose nodes also keep viewer copies.
 	firstViewerCopySeed = 2_000_000_000_000
+	// firstRouterCutSeed is the lowest of those in which routers also lose their own links to single nodes.
+	firstRouterCutSeed = 3_000_000_000_000
 )
 
 var wallClockStart = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -95,6 +97,7 @@ type world struct {
 	hasCounterSets      bool
 	hasWeights          bool
 	hasViewerCopies     bool
+	hasRouterCuts       bool
 	// recovering is the node whose disk lost data that it has not regained. The guarantees cover one at a time.
 	recovering *node
 	// hasReactivatedPair is set once an old disk has made both members of a retired pair consider it active.
@@ -128,7 +131,7 @@ func runWorld(seed uint64, trace io.Writer, script func(*world)) (result Result,
 	w.hasExtendedWorkload = seed >= firstExtendedSeed
 	w.hasCounterSets = seed >= firstCounterSetSeed && seed < firstWeightsSeed
 	w.hasWeights = seed >= firstWeightsSeed && seed < firstRoutedSeed
-	w.hasViewerCopies = seed >= firstViewerCopySeed
+	w.hasViewerCopies, w.hasRouterCuts = seed >= firstViewerCopySeed, seed >= firstRouterCutSeed
 	defer func() {
 		result = Result{Fingerprint: w.digest.Sum64(), Counts: w.counts}
 		switch cause := recover().(type) {

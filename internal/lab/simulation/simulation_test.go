@@ -91,6 +91,10 @@ func TestViewerCopySeeds(t *testing.T) {
 	})
 }
 
+func TestRouterCutSeeds(t *testing.T) {
+	runSeedRange(t, firstRouterCutSeed, []string{"router cut", "forwarded fence", "copy fence", "fence", "drain"})
+}
+
 func TestCounterSetSeeds(t *testing.T) {
 	runSeedRange(t, firstCounterSetSeed, []string{"counter set", "duplicate acknowledged", "backlog fetch", "snapshot installed", "pack applied", "reclaim", "handoff"})
 }

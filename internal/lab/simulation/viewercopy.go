@@ -282,25 +282,6 @@ func (c *viewerCopy) checkWrite(sent *attempt) storageapi.ViewerCopyState {
 	return state
 }
 
-// expectCopyVisibility is expectVisibility for the viewer copy of r's region.
-func (r *router) expectCopyVisibility(op *op, firstMap *shardmap.Map) {
-	w, id := r.world, op.entity.shard
-	replicas := r.shardMap.Shards[id]
-	if replicas.Log[r.host.region] == "" || op.kind == opIncrement {
-		return
-	}
-	holder, home := w.findNode(replicas.Log[r.host.region]), w.findNode(replicas.Full[r.host.region])
-	isMoving := slices.ContainsFunc([]*shardmap.Map{firstMap, r.shardMap, holder.disk.metadata.shardMap, home.disk.metadata.shardMap}, func(known *shardmap.Map) bool {
-		return known == nil || known.ListViewerCopyShards(holder.ID).Intersect(shard.SetOf(id)).IsEmpty() || known.Shards[id].Full[r.host.region] != home.ID
-	})
-	if !isMoving && !r.isCutOffFrom(holder) {
-		holder.copiedOps = append(holder.copiedOps, op)
-		if holder.isRunning() {
-			holder.process.viewers.checkCopiedOps()
-		}
-	}
-}
-
 // checkCopiedOps runs whenever the copy may have begun to serve a shard, and at each acknowledgement.
 func (c *viewerCopy) checkCopiedOps() {
 	c.copiedOps = slices.DeleteFunc(c.copiedOps, func(op *op) bool {

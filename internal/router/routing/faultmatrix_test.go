@@ -30,6 +30,8 @@ func (t modelTier) FindUnproven(shards shard.Set, _ int, _ *query.Hit) shard.Set
 	return shards
 }
 
+func (t modelTier) ListRemoteShards() shard.Set { return t.remoteTierShards }
+
 func (modelTier) RecordOutcome(bool) {}
 
 func (modelTier) HasEstimatedTails() bool { return false }

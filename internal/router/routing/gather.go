@@ -30,6 +30,7 @@ type Read struct {
 	ExcludeStale bool
 	// IsUniform states that each needed shard is equally likely to hold any hit.
 	IsUniform      bool
+	ReadsOwnWrites bool // The read names its entities, so it is likely to follow a write of them.
 	IsRelayed      bool // The read runs for another region's router, and uses only the responsive nodes of the home region.
 	HasViewer      bool
 	ViewerRequired bool
@@ -318,7 +319,7 @@ func (g *Gather) HandleReply(index int, reply *storageapi.QueryReply, now time.T
 	attempt.isPending, attempt.finishedAt, attempt.unserved, attempt.reasons = false, now, shard.Set{}, 0
 	if attempt.IsLookup {
 		g.viewerLists = append(g.viewerLists, reply.ViewerLists...)
-		g.result.IsViewerFound = !reply.IsViewerUnknown
+		g.result.IsViewerFound, g.hasRemoteLists = !reply.IsViewerUnknown, attempt.RoundTrip > 0
 		if attempt.IsCopyLookup {
 			g.adoptCopiedLists(&reply.Coverage, now)
 			return

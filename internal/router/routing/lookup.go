@@ -11,6 +11,7 @@ type lookupState struct {
 	isViewerMissing  bool // Calls carry empty lists.
 	hasUsedRelay     bool
 	hasReceivedLists bool
+	hasRemoteLists   bool // The last lists came from another region.
 
 	hasAskedCopy bool
 	// hasCopiedLists is set while calls carry the lists of the viewer copy, whose freshness the other two fields give.

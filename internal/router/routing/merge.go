@@ -16,7 +16,9 @@ type Result struct {
 	// Hits is the exact top of the needed shards that are not in Missing.
 	Hits []query.Hit
 	// Missing is the needed shards minus the merged ones. Stale is a subset of the merged ones.
-	Missing, Stale  shard.Set
+	Missing, Stale shard.Set
+	// Remote holds the merged shards of which hits or lists come from another region, whose replicas may lack this region's latest immediate writes.
+	Remote          shard.Set
 	MaxLag          time.Duration
 	Reasons         Reasons
 	IsViewerMissing bool
@@ -159,6 +161,7 @@ func (g *Gather) Finish(now time.Time) *Result {
 	result.IsViewerMissing = g.HasViewer && result.Missing.Contains(g.ViewerShard)
 	if !g.tier.merged.IsEmpty() {
 		result.Stale, result.MaxLag, result.IsFromTopTier = g.tier.stale.Intersect(g.tier.merged), g.tier.maxLag, g.tier.merged == g.Shards
+		result.Remote = g.tierRemoteShards.Intersect(g.tier.merged)
 		if result.Stale.IsEmpty() { // The stale shards of the search may have been taken from elsewhere since.
 			result.MaxLag = min(result.MaxLag, stream.StaleAfter)
 		}
@@ -167,10 +170,16 @@ func (g *Gather) Finish(now time.Time) *Result {
 		if attempt := &g.attempts[index]; !attempt.merged.IsEmpty() {
 			result.Stale = result.Stale.Union(attempt.stale.Intersect(attempt.merged))
 			result.MaxLag = max(result.MaxLag, attempt.maxLag)
+			if attempt.RoundTrip > 0 {
+				result.Remote = result.Remote.Union(attempt.merged)
+			}
 		}
 	}
 	if g.hasCopiedLists {
 		g.addCopyFreshness()
+	}
+	if g.hasRemoteLists && !result.IsViewerMissing {
+		result.Remote.Add(g.ViewerShard)
 	}
 	sizeBytes := 0
 	for index := range result.Hits {

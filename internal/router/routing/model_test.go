@@ -34,6 +34,7 @@ type modelNode struct {
 	shards, stale, catchingUp shard.Set
 	roundTrip                 time.Duration
 	isKilled                  bool
+	isCutOff                  bool      // It is silent only to the router.
 	lacksCopy                 bool      // Its viewer copy is not current.
 	silentUntil               time.Time // Requests that arrive earlier are answered then.
 	refusal                   storageapi.Refusal
@@ -126,6 +127,7 @@ type model struct {
 	hasUnfairQueue     bool      // A call waits a random multiple of the queue, as among threads that share cores.
 	feedShare          float64   // If positive, the router has a top tier, which proves this share of the queries.
 	withdrawnShards    shard.Set // Those that the top tier lacks.
+	remoteTierShards   shard.Set // Those that it follows in another region.
 	reportsYieldTime   bool      // A call starts at once, and waits for the others while it runs.
 	hasUnprovenFeeds   bool
 	unprovenFeedShare  float64
@@ -223,6 +225,7 @@ func (n *modelNode) getCoverage(requested shard.Set) stream.Coverage {
 }
 
 func (m *model) tick() {
+	defer m.sendIndirectProbes()
 	for _, probe := range m.tracker.Tick(m.now, m.policy) {
 		peer := probe.Peer
 		node, sentAt := m.nodes[peer.ID], m.now
@@ -239,6 +242,15 @@ func (m *model) tick() {
 			}
 			m.tracker.ObserveProbe(peer, &storageapi.HealthReply{Coverage: node.getCoverage(node.shards), Now: m.now}, sentAt, m.now)
 		})
+	}
+}
+
+// sendIndirectProbes has no effect on the nodes. Only one that is cut off from the router replies to its partners.
+func (m *model) sendIndirectProbes() {
+	for _, probe := range m.tracker.SelectIndirectProbes(m.now) {
+		if m.nodes[probe.Target.ID].isCutOff {
+			m.scheduleAt(m.now.Add(m.nodes[probe.Witness.ID].roundTrip), func() { m.tracker.ObserveIndirectReply(probe, m.now) })
+		}
 	}
 }
 

@@ -67,6 +67,7 @@ type Peer struct {
 	isUnreachable      bool
 	breaker            breaker
 	history            delayHistory
+	indirect           indirectHealth
 	laneSet
 
 	lastProbe   time.Time
@@ -147,6 +148,11 @@ func (p *Peer) hasBeenSilentFor(duration time.Duration, now time.Time) bool {
 	return p.unansweredCount >= silenceCount && now.Sub(p.firstUnanswered) > p.region.roundTrip+duration
 }
 
+// isOverdue reports whether any call or probe has been unanswered for longer than a queue explains.
+func (p *Peer) isOverdue(now time.Time) bool {
+	return p.unansweredCount > 0 && now.Sub(p.firstUnanswered) > p.region.roundTrip+stallTime
+}
+
 // hastenProbe brings the next probe forward, so that a silent peer is found soon even without reads.
 func (p *Peer) hastenProbe(now time.Time) {
 	if now.Sub(p.lastProbe) > urgentProbeInterval {
@@ -164,13 +170,12 @@ func (p *Peer) needsLaneProbe(now time.Time) bool {
 }
 
 func (p *Peer) getProbeInterval(peerCount int, slowdown time.Duration, now time.Time) time.Duration {
-	isOverdue := p.unansweredCount > 0 && now.Sub(p.firstUnanswered) > p.region.roundTrip+stallTime
 	spacedInterval := time.Duration(peerCount) * probeSpacing
 	needsSamples := !p.region.isHome && len(p.region.samples) < roundTripSamples/2
 	switch {
 	case p.needsLaneProbe(now) || (p.newestDelay > 2*minSilence && p.unansweredCount == 0):
 		return 0
-	case p.isUnreachable || isOverdue || needsSamples:
+	case p.isUnreachable || p.isOverdue(now) || needsSamples:
 		return urgentProbeInterval
 	case !p.isFullyCurrent:
 		return homeProbeInterval

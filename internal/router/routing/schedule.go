@@ -176,6 +176,9 @@ func (s *scheduler) assignShards(shards shard.Set, how dispatch) shard.Set {
 		return shard.Set{}
 	}
 	regions := s.orderRegions(make([]*region, 0, 8), how.isRemoteOnly)
+	if s.mustKeepListsInRegion(how) {
+		regions = regions[:1]
+	}
 search:
 	for tier := range how.lastTier + 1 {
 		if tier == tierReachable { // The remaining shards will probably be missing.
@@ -222,7 +225,8 @@ func (s *scheduler) listCandidates(region *region, shards *shard.Set) []*Peer {
 
 // orderRegions appends the regions that can answer in time, by distance. While load is rerouted, the
 // first remote region is drawn in proportion to its slack, which spreads that load. Otherwise it is
-// the nearest, which usually confirmed the home region's writes and so holds them already.
+// the nearest, which usually confirmed the home region's writes and so holds them already. That is
+// also so for the few lookups that no viewer copy takes.
 func (s *scheduler) orderRegions(regions []*region, isRemoteOnly bool) []*region {
 	firstRemote, totalSlack := 0, time.Duration(0)
 	for _, region := range s.tracker.regions {
@@ -233,7 +237,8 @@ func (s *scheduler) orderRegions(regions []*region, isRemoteOnly bool) []*region
 		}
 	}
 	draw := scaleDuration(totalSlack, s.random)
-	for index := firstRemote; s.tracker.isRerouting && index < len(regions); index++ {
+	spreadsLoad := s.tracker.isRerouting && !(s.isLookup && s.HasViewerCopy)
+	for index := firstRemote; spreadsLoad && index < len(regions); index++ {
 		draw -= s.getSlack(regions[index])
 		if draw < 0 {
 			regions[firstRemote], regions[index] = regions[index], regions[firstRemote]
@@ -280,10 +285,10 @@ func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
 }
 
 // isPreferred reports whether the read is among those that peer's breaker and recent delays leave to it.
-// Neither moves a lookup, because another region may lack the viewer's latest write.
+// Neither moves a lookup or a read by ids, which often follow a write that another region may lack.
 func (s *scheduler) isPreferred(peer *Peer) bool {
-	isViewersOrigin := s.isLookup && peer.region.isHome && len(peer.copies) == 1
-	return isViewersOrigin || s.random < peer.getPreferredShare(s.now)
+	isOnlyHomeCopy := peer.region.isHome && len(peer.copies) == 1
+	return isOnlyHomeCopy && (s.isLookup || s.ReadsOwnWrites) || s.random < peer.getPreferredShare(s.now)
 }
 
 // isUnresponsive reports whether peer is silent, or far behind the other nodes.

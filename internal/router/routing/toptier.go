@@ -16,6 +16,8 @@ type TopTier interface {
 	// SearchShards returns the best hits that it holds of those of shards that it can serve, which the coverage names.
 	// The hits are valid until the next call.
 	SearchShards(shards shard.Set, lists []query.KeyList, limit int) (query.Hits, stream.Coverage)
+	// ListRemoteShards returns those that the last search took from another region's replicas.
+	ListRemoteShards() shard.Set
 	// FindUnproven returns those of the searched shards that may have further hits of a group of sources before last, which is nil for a short page.
 	FindUnproven(shards shard.Set, group int, last *query.Hit) shard.Set
 	// HasEstimatedTails reports whether, since the last search, FindUnproven has left out a shard by an estimate instead of a proof.
@@ -28,6 +30,7 @@ type TopTier interface {
 type topTierState struct {
 	tier             contribution
 	tierLimit        int // Of the last search. It is 0 before the first.
+	tierRemoteShards shard.Set
 	isTierDue        bool
 	isScatterDecided bool
 	// isListsOnly is set while the lookup asks for no hits, because the top tier may prove the whole page.
@@ -127,7 +130,10 @@ func (g *Gather) searchTier(limit int) (unproven shard.Set) {
 	g.dropShards(g.tier.merged)
 	hits, coverage := g.TopTier.SearchShards(g.getOutstandingShards().Intersect(g.TopTierShards).Subtract(g.merged), g.viewerLists, limit)
 	g.tier = contribution{merged: coverage.Serving, stale: coverage.Stale, maxLag: coverage.MaxLag, hits: hits, candidateCount: hits.Candidates}
-	g.merged, g.tierLimit = g.merged.Union(coverage.Serving), limit
+	g.merged, g.tierLimit, g.tierRemoteShards = g.merged.Union(coverage.Serving), limit, shard.Set{}
+	if !coverage.Serving.IsEmpty() {
+		g.tierRemoteShards = g.TopTier.ListRemoteShards()
+	}
 	g.mergeHits()
 	if limit < g.fullLimit && !g.unproven.IsEmpty() && !g.hasSufficientTierHits() {
 		return g.searchTier(g.fullLimit)

@@ -67,7 +67,7 @@ type Tracker struct {
 	policy          Policy
 	random          *rand.Rand
 	peers           []*Peer   // Sorted by ID.
-	probed          []*Peer   // The peers, then the relays.
+	probed          []*Peer   // The peers, the other nodes of moves, and the relays.
 	regions         []*region // Sorted by round trip, the home region first.
 	replicas        [][]*Peer // The full replicas, indexed by shard.
 	hedging         hedging
@@ -76,6 +76,7 @@ type Tracker struct {
 	writeLoad       writeLoad
 	copyDraw        copyDraw
 	viewerCopies    viewerCopies
+	moves           moves
 	// queueDelay is what the home region's calls take beyond their execution, and so says when one is overdue.
 	// nodeWait is the part of it that they wait for a node, and so measures the load.
 	queueDelay, nodeWait delayEstimator
@@ -113,7 +114,7 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 		if assigned.IsEmpty() {
 			continue
 		}
-		peer := cmp.Or(t.findPeer(node.ID), &Peer{ID: node.ID})
+		peer := cmp.Or(t.findPeer(node.ID), findPeerIn(t.moves.unreadPeers, node.ID), &Peer{ID: node.ID})
 		peer.assign(assigned)
 		peer.isReader = node.Source != ""
 		peer.region = t.ensureRegion(node.Region)
@@ -139,8 +140,9 @@ func (t *Tracker) SetMap(shardMap *shardmap.Map) {
 	}
 	t.peers = peers
 	t.assignViewerCopies(shardMap)
+	t.assignMoves(shardMap)
 	t.configureWriteRounds(shardMap)
-	t.probed = slices.Concat(peers, t.chooseRelays(shardMap))
+	t.probed = slices.Concat(peers, t.moves.unreadPeers, t.chooseRelays(shardMap))
 	t.sortRegions()
 }
 

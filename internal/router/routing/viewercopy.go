@@ -95,6 +95,21 @@ func (s *scheduler) chooseViewerCopy(how dispatch) *Peer {
 	}
 }
 
+// mustKeepListsInRegion reports whether the lookup that is being assigned waits for the viewer's node or its copy, although both may be late.
+// Load makes both late at once, and it also delays the replication of the viewer's latest write. So only a fault of that node sends a lookup to another region.
+func (s *scheduler) mustKeepListsInRegion(how dispatch) bool {
+	hasCopy := s.isLookup && s.HasViewerCopy && s.tracker.viewerCopies.holders[s.ViewerShard] != nil
+	if !hasCopy || how.isRemoteOnly || how.purpose == PurposeFailover {
+		return false
+	}
+	switch home := s.tracker.findHomeReplica(s.ViewerShard); {
+	case home == nil, home.isUnreachable, !home.current.Contains(s.ViewerShard), home.isSilent(s.now, minLongSilence):
+		return false
+	default:
+		return !s.isUnresponsive(home) || s.tracker.queueDelay.isCongested()
+	}
+}
+
 // prefersHomeReplica reports whether the viewer's node or one of its readers takes the lookup.
 // One that is slow leaves its share to holder, provided that the lookup needs no hits from it.
 func (s *scheduler) prefersHomeReplica(holder *Peer, how dispatch) bool {

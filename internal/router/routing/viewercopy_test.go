@@ -8,6 +8,7 @@ import (
 
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
@@ -141,4 +142,46 @@ func TestCopyShedsLookupsBesideASlowNode(t *testing.T) {
 	testCase := faultCases[slices.IndexFunc(faultCases, func(c faultCase) bool { return c.name == "slow-one-of-3" })]
 	during, after := testCase.runOnModel(newModel(t, 7, threeNodes, distantRoundTrips).addViewerCopies(3))
 	testCase.checkOutcomes(t, during, after)
+}
+
+// Both nodes are late without having failed, as in an overload.
+func TestLookupWaitsForTwoLateCopies(t *testing.T) {
+	m := newCopyModel(t, nearRoundTrips)
+	m.viewerShardCount = 1
+	for _, id := range []shardmap.NodeID{"a000", "a001"} {
+		m.nodes[id].silentUntil = m.now.Add(40 * ms)
+	}
+	if result := m.runOneQuery(); result.IsDegraded() || m.remoteLookups > 0 {
+		t.Errorf("the answer has reasons %b after %d lookups in another region, expected none of either", result.Reasons, m.remoteLookups)
+	}
+}
+
+func TestAnswerNamesTheShardsOfAnotherRegion(t *testing.T) {
+	m := newCopyModel(t, nearRoundTrips)
+	m.viewerShardCount = 1
+	checkRemoteShards := func(stage string, expected shard.Set) {
+		m.runFor(time.Second)
+		if result := m.runOneQuery(); result.IsDegraded() || result.Remote != expected {
+			t.Errorf("%s: reasons %b and remote shards %v, expected none and %v", stage, result.Reasons, slices.Collect(result.Remote.All()), slices.Collect(expected.All()))
+		}
+	}
+	m.nodes["a000"].isKilled = true
+	checkRemoteShards("lists from the copy", shard.Set{})
+	m.remoteTierShards = shard.SetOf(4, 8)
+	checkRemoteShards("the top tier follows another region", m.remoteTierShards)
+	m.remoteTierShards, m.nodes["a001"].lacksCopy = shard.Set{}, true
+	checkRemoteShards("lists from another region", m.nodes["a000"].shards)
+}
+
+func TestReadByIDsStaysWithASlowNode(t *testing.T) {
+	m := newModel(t, 1, []int{32, 32, 32}, nearRoundTrips)
+	m.read.HasViewer, m.nodes["a001"].roundTrip = false, 22*ms
+	m.runQueries(1000, 2*time.Second)
+	if result := m.lastResult; result.Remote != m.nodes["a001"].shards {
+		t.Errorf("a search has the remote shards %v, expected those of a001", slices.Collect(result.Remote.All()))
+	}
+	m.read.Shards, m.read.IsUniform, m.read.ReadsOwnWrites, m.read.Timeout = shard.SetOf(1), false, true, time.Second
+	if result := m.runOneQuery(); result.IsDegraded() || m.remoteCalls > 0 {
+		t.Errorf("reasons %b after %d remote calls, expected none of either", result.Reasons, m.remoteCalls)
+	}
 }

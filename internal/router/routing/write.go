@@ -55,22 +55,23 @@ type WriteResult struct {
 // An op whose outcome is unknown fails over only if it commutes, or if its origin replied with a
 // bound on its timestamp. Otherwise its first copy could overwrite a write that was acknowledged later.
 type Write struct {
-	tracker      *Tracker
-	batch        *request.Batch
-	ops          []request.Op
-	token        hlc.Timestamp // The batch's After.
-	receivedAt   time.Time
-	holdTime     time.Duration // From receivedAt to the last round that a call waits for.
-	start        time.Time     // The end of holdTime, or of the wait for token. The windows for failovers begin then.
-	calls        []WriteCall
-	sentCount    int
-	pendingCount int
-	mayBeLogged  []bool // Indexed like ops: some attempt had an unknown outcome.
-	deferredOps  []int  // Indexes of the ops to route again at retryAt.
-	retryAt      time.Time
-	skipsFences  bool
-	result       WriteResult
-	request      storageapi.WriteRequest // Reused by buildRequest.
+	tracker        *Tracker
+	batch          *request.Batch
+	ops            []request.Op
+	token          hlc.Timestamp // The batch's After.
+	receivedAt     time.Time
+	holdTime       time.Duration // From receivedAt to the last round that a call waits for.
+	start          time.Time     // The end of holdTime, or of the wait for token. The windows for failovers begin then.
+	calls          []WriteCall
+	sentCount      int
+	pendingCount   int
+	mayBeLogged    []bool // Indexed like ops: some attempt had an unknown outcome.
+	deferredOps    []int  // Indexes of the ops to route again at retryAt.
+	retryAt        time.Time
+	skipsFences    bool
+	opsAwaitingMap []unfencedOps
+	result         WriteResult
+	request        storageapi.WriteRequest // Reused by buildRequest.
 }
 
 // Begin starts a batch.
@@ -130,6 +131,7 @@ func (w *Write) Advance(now time.Time) (calls []WriteCall, wakeAt time.Time, isD
 			w.hedgeIfOverdue(index, now)
 		}
 	}
+	w.fenceOpsAwaitingMap(now)
 	if len(w.deferredOps) > 0 && !now.Before(w.retryAt) {
 		w.routeDeferredOps(now)
 	}
@@ -143,7 +145,7 @@ func (w *Write) Advance(now time.Time) (calls []WriteCall, wakeAt time.Time, isD
 	if len(w.deferredOps) == 0 {
 		wakeAt = selectLater(wakeAt, firstProbeAt)
 	}
-	return calls, wakeAt, w.pendingCount == 0 && len(w.deferredOps) == 0
+	return calls, wakeAt, w.pendingCount+len(w.deferredOps)+len(w.opsAwaitingMap) == 0
 }
 
 func (w *Write) routeDeferredOps(now time.Time) {
@@ -225,7 +227,7 @@ func (w *Write) HandleReply(index int, reply *storageapi.WriteReply, now time.Ti
 		return
 	}
 	if call.fence != nil {
-		w.handleFenceReply(call, reply)
+		w.handleFenceReply(call, reply, now)
 		return
 	}
 	w.endCall(call)
@@ -238,7 +240,7 @@ func (w *Write) HandleReply(index int, reply *storageapi.WriteReply, now time.Ti
 	if len(reply.Failures) > 0 && !w.deferForToken(call, reply, now) {
 		w.failOver(index, reply, now)
 	}
-	w.addFences(index, reply)
+	w.addFences(index, reply, now)
 }
 
 // markFailures returns, for each of the opCount ops of a call, whether it has failed.

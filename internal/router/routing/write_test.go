@@ -227,3 +227,37 @@ func TestExpiredBatchDoesNotFailOver(t *testing.T) {
 		}
 	}
 }
+
+func TestFenceAtCutOffNodeGoesThroughWitness(t *testing.T) {
+	m := newModel(t, 1, threeNodes, nearRoundTrips)
+	m.nodes["a000"].silentUntil, m.nodes["a000"].isCutOff = m.now.Add(time.Hour), true
+	m.runFor(2 * time.Second)
+	var write Write
+	write.Begin(m.tracker, &request.Batch{Ops: []request.Op{{}}}, m.now)
+	write.Advance(m.now)
+	write.HandleReply(0, &storageapi.WriteReply{Timestamp: 1}, m.now)
+	calls, _, _ := write.Advance(m.now)
+	if frame := NewWriteFrame(&write, &calls[0], nil); frame.FenceMethod != storageapi.MethodForward || frame.Peer.ID != "b000" {
+		t.Fatalf("the fence has method %d and goes to %s, expected a forwarded one through b000", frame.FenceMethod, frame.Peer.ID)
+	}
+	if _, isDone := m.advanceUntilCall(&write, 2*time.Second); isDone {
+		t.Errorf("the write has ended with %+v, although a000 is running without it", write.Finish())
+	}
+}
+
+func TestWriteWaitsForTheMapOfItsOriginAndFencesTheNextReplica(t *testing.T) {
+	m := newModel(t, 1, threeNodes, nearRoundTrips)
+	var write Write
+	write.Begin(m.tracker, &request.Batch{Ops: []request.Op{{}}}, m.now)
+	write.Advance(m.now)
+	write.HandleReply(0, &storageapi.WriteReply{Timestamp: 1, LayoutEpoch: 1}, m.now)
+	calls, _, isDone := write.Advance(m.now)
+	if source, _ := write.FindNewerMapSource(); isDone || len(calls) > 0 || source != "a000" {
+		t.Fatalf("isDone=%t with calls %+v and the map source %q, expected a wait for the map of a000", isDone, calls, source)
+	}
+	m.layout.Epoch, m.layout.Shards[0].Next = 1, &shardmap.Transition{Full: []shardmap.NodeID{"a001", "b000", "c000"}}
+	m.tracker.SetMap(m.layout)
+	if calls, _, _ = write.Advance(m.now); len(calls) != 1 || calls[0].Peer.ID != "a001" || calls[0].fence.Origin != "a000" {
+		t.Errorf("calls %+v, expected a fence for a000 to a001", calls)
+	}
+}

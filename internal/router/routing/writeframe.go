@@ -44,9 +44,8 @@ type WriteFrame struct {
 	// SendAt is the time from which the origin counts storageapi.MaxWriteDelay. It precedes the last check of each request's client,
 	// and is no later than the WriteCall.SendAt of any of them. So a request that its Write has given up is refused, even if the router was paused.
 	SendAt      time.Time
-	Body        []byte // An encoded storageapi.WriteFrame or, if IsFence is set, storageapi.FenceRequest.
-	IsFence     bool
-	IsCopyFence bool // The fence is for the viewer copy on Peer.
+	Body        []byte // An encoded storageapi.WriteFrame or, if FenceMethod is not 0, the request of that method.
+	FenceMethod uint8
 
 	requests []framedRequest
 	reply    storageapi.WriteFrameReply
@@ -63,10 +62,9 @@ var writeFrames = sync.Pool{New: func() any { return new(WriteFrame) }}
 // NewWriteFrame returns a frame that holds only call.
 func NewWriteFrame(write *Write, call *WriteCall, owner WriteOwner) *WriteFrame {
 	f := writeFrames.Get().(*WriteFrame)
-	f.Peer, f.SendAt, f.IsFence = call.Peer, call.SendAt, call.fence != nil
-	f.IsCopyFence = f.IsFence && call.fence.isForCopy
-	if f.IsFence {
-		f.Body = call.fence.AppendTo(f.Body[:0])
+	f.Peer, f.SendAt, f.FenceMethod = call.Peer, call.SendAt, 0
+	if call.fence != nil {
+		f.Peer, f.FenceMethod, f.Body = call.fence.encodeCall(call.Peer, f.Body[:0])
 		f.requests = append(f.requests, framedRequest{owner, call.Index, len(f.Body)})
 		return f
 	}

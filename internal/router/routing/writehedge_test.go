@@ -107,6 +107,10 @@ func TestDivertedImmediateWriteWaitsForItsFence(t *testing.T) {
 		if testCase.inject(home, start); home.isKilled {
 			m.tracker.ObserveDisconnect(calls[0].Peer, m.now)
 			write.HandleFailure(2, FailureNotSent, m.now)
+			if calls, _, _ = write.Advance(m.now); len(calls) != 1 || calls[0].fence.witness.ID != "b000" {
+				t.Fatalf("%s: calls %+v, expected the fence again through b000", name, calls)
+			}
+			write.HandleReply(3, &storageapi.WriteReply{Failures: failures{storageapi.FailureTargetDown}}, m.now)
 		}
 		_, isDone := m.advanceUntilCall(&write, time.Minute)
 		if elapsed := m.now.Sub(start); !isDone || elapsed < testCase.minTime || elapsed > testCase.maxTime || !slices.Equal(write.Finish().Failures, testCase.expected) {

@@ -1,6 +1,7 @@
 package storageapi
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -15,6 +16,20 @@ func FuzzFenceRequest(f *testing.F) {
 		}
 		if err := again.Decode(request.AppendTo(nil)); err != nil || again != request {
 			t.Errorf("request %+v decodes again to %+v (error: %v)", request, again, err)
+		}
+	})
+}
+
+func FuzzForwardRequest(f *testing.F) {
+	f.Add((&ForwardRequest{Target: "a-storage-1", Method: MethodCopyFence, Body: []byte{1}}).AppendTo(nil))
+	f.Add((&ForwardRequest{Target: "a-storage-1", Method: MethodWrite}).AppendTo(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var request, again ForwardRequest
+		if request.Decode(data) != nil {
+			return
+		}
+		if err := again.Decode(request.AppendTo(nil)); err != nil || !reflect.DeepEqual(again, request) || request.Method == MethodWrite {
+			t.Errorf("%+v decodes as %+v (error: %v), expected the same ping or fence", request, again, err)
 		}
 	})
 }

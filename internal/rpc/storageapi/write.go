@@ -103,6 +103,8 @@ type WriteReply struct {
 	Hidden []api.HiddenOp
 	// ViewerCopy is ViewerCopyUnaffected for an eventual write, and below op format 4.
 	ViewerCopy ViewerCopyState
+	// LayoutEpoch is the highest shardmap.Replicas.Epoch that the origin knows for the ops' shards. It is 0 for an eventual write, and below op format 4.
+	LayoutEpoch uint64
 }
 
 // IsTokenPending reports whether the origin refused ops because its time has yet to reach after, the token of the request.
@@ -110,15 +112,19 @@ func (r *WriteReply) IsTokenPending(after hlc.Timestamp) bool {
 	return r.Timestamp != 0 && r.Timestamp < after && slices.ContainsFunc(r.Failures, func(failure WriteFailure) bool { return failure.Code == api.CodeNotReady })
 }
 
-// These mark an encoded element of Hidden, and ViewerCopy, where one of Failures has 0 or 1 for Unknown.
+// These mark an encoded element of Hidden, ViewerCopy and LayoutEpoch, where one of Failures has 0 or 1 for Unknown.
 const (
-	hiddenOpKind   = 2
-	viewerCopyKind = 3
+	hiddenOpKind    = 2
+	viewerCopyKind  = 3
+	layoutEpochKind = 4
 )
 
 // AppendTo encodes the reply.
 func (r *WriteReply) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendUvarint(codec.AppendUint64(buffer, r.Timestamp), len(r.Failures)+len(r.Hidden)+min(int(r.ViewerCopy), 1))
+	buffer = codec.AppendUvarint(codec.AppendUint64(buffer, r.Timestamp), len(r.Failures)+len(r.Hidden)+min(int(r.ViewerCopy), 1)+int(min(r.LayoutEpoch, 1)))
+	if r.LayoutEpoch != 0 {
+		buffer = append(codec.AppendUvarint(buffer, r.LayoutEpoch), layoutEpochKind, 0)
+	}
 	if r.ViewerCopy != ViewerCopyUnaffected {
 		buffer = append(buffer, byte(r.ViewerCopy), viewerCopyKind, 0)
 	}
@@ -140,12 +146,14 @@ func (r *WriteReply) Decode(data []byte) error {
 
 func (r *WriteReply) read(reader *codec.Reader) {
 	r.Timestamp, r.Failures, r.Hidden = hlc.Timestamp(reader.Uint64()), r.Failures[:0], r.Hidden[:0]
-	r.ViewerCopy = ViewerCopyUnaffected
+	r.ViewerCopy, r.LayoutEpoch = ViewerCopyUnaffected, 0
 	for range reader.Count(3) {
-		index, kind, text := reader.Bounded(math.MaxInt32), reader.Bounded(viewerCopyKind), reader.Text()
+		index, kind, text := reader.Bounded(math.MaxInt32), reader.Bounded(layoutEpochKind), reader.Text()
 		switch kind {
 		case hiddenOpKind:
 			r.Hidden = append(r.Hidden, api.HiddenOp{Index: index, Entity: api.EntityState(text)})
+		case layoutEpochKind:
+			r.LayoutEpoch = uint64(index)
 		case viewerCopyKind:
 			r.ViewerCopy = ViewerCopyState(min(index, int(ViewerCopyUnconfirmed)))
 		default:

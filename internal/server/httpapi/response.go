@@ -81,6 +81,9 @@ func endWithCoverage(body []byte, result *routing.Result, arrival time.Time) []b
 	body = strconv.AppendBool(append(body, `"degraded":`...), result.IsDegraded())
 	body = appendShards(append(body, `,"missing_shards":[`...), result.Missing)
 	body = appendShards(append(body, `,"stale_shards":[`...), result.Stale)
+	if !result.Remote.IsEmpty() {
+		body = appendShards(append(body, `,"remote_shards":[`...), result.Remote)
+	}
 	body = strconv.AppendInt(append(body, `,"max_lag_ms":`...), result.MaxLag.Milliseconds(), 10)
 	body = append(body, `,"reasons":[`...)
 	for name := range result.Reasons.Names {

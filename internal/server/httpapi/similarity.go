@@ -30,7 +30,7 @@ func (s *Server) readTarget(e exchange, parsed *request.Query, caller router.Cal
 	case len(answer.Hits) == 0:
 		return api.Errorf(api.CodeEntityNotFound, "similarity.to_id is %q, but collection %q has no visible entity with that id", parsed.TargetID, collection.Name)
 	}
-	parsed.IsTargetStale, parsed.TargetLag = !answer.Stale.IsEmpty(), answer.MaxLag
+	parsed.IsTargetStale, parsed.IsTargetRemote, parsed.TargetLag = !answer.Stale.IsEmpty(), !answer.Remote.IsEmpty(), answer.MaxLag
 	return decodeTarget(parsed, &answer.Hits[0], collection.Fields[similarity.Field].Name)
 }
 

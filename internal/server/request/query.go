@@ -32,9 +32,10 @@ type Query struct {
 	Rerank             rerank.Request
 	ExploredPositions  []int // Ascending.
 	// TargetID is the "to_id" of a similarity, or empty. The caller reads that item, and sets the target and the staleness of its replica.
-	TargetID      []byte
-	IsTargetStale bool
-	TargetLag     time.Duration
+	TargetID       []byte
+	IsTargetStale  bool
+	IsTargetRemote bool
+	TargetLag      time.Duration
 
 	Count        bool
 	ExcludedIDs  query.KeyList // Plan.ExcludedIDs without those of the cursor.

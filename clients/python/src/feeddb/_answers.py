@@ -1,18 +1,22 @@
 """The answers to queries, entity reads and writes."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal
 
 
 @dataclass(frozen=True, slots=True)
 class Coverage:
-    """The needed shards that are absent from an answer (missing) or may be over 5 s behind (stale)."""
+    """The needed shards that are absent from an answer (missing) or may be over 5 s behind (stale).
+
+    remote_shards were read from another region, so they may lack this region's latest immediate writes.
+    """
 
     degraded: bool
     missing_shards: list[int]
     stale_shards: list[int]
     max_lag_ms: int
     reasons: list[str]
+    remote_shards: list[int] = field(default_factory=list)
 
 
 @dataclass(frozen=True, slots=True)
@@ -88,7 +92,8 @@ class Entity:
 
 def parse_coverage(body: dict[str, Any]) -> Coverage:
     """Convert the coverage keys of a response."""
-    return Coverage(body["degraded"], body["missing_shards"], body["stale_shards"], body["max_lag_ms"], body["reasons"])
+    shard_lists = body["missing_shards"], body["stale_shards"]
+    return Coverage(body["degraded"], *shard_lists, body["max_lag_ms"], body["reasons"], body.get("remote_shards", []))
 
 
 def parse_answer(body: dict[str, Any], request_id: str | None) -> Answer:

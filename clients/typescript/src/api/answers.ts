@@ -18,6 +18,8 @@ export interface Coverage {
   degraded: boolean;
   missing_shards: number[];
   stale_shards: number[];
+  /** Read from another region, so they may lack this region's latest immediate writes. Absent if there are none. */
+  remote_shards?: number[];
   max_lag_ms: number;
   reasons: Reason[];
 }

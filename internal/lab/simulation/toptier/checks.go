@@ -105,7 +105,9 @@ func (q *runningQuery) checkContent(id shard.ID, result *routing.Result, answer 
 	}
 	requirePrefix("exactness", 0)
 	requirePrefix("lag bound", log.countWritesBefore(q.startedAt.Add(-result.MaxLag)))
-	if !q.remoteShards.Contains(id) {
+	if result.Remote.Contains(id) && !q.remoteShards.Contains(id) {
+		q.reportViolation("remote list", "shard %d is named remote, but no other region was asked for it", id)
+	} else if !result.Remote.Contains(id) {
 		requirePrefix("read-your-writes", q.releasedCounts[id])
 	}
 }

@@ -29,6 +29,7 @@ var promiseBugs = []plantedBug{
 	expectViolation(mutation.LoseRemoval, lostWrite),
 	expectViolation(mutation.NeverAgeProof, "lag bound"),
 	expectViolation(mutation.ReplyBeforeCopyHasWrite, "read-your-writes"),
+	expectViolation(mutation.NewBug("name no shard that the tier follows in another region", "engine/tier/view.go", "if !follower.holdsWrites {", "if false {"), "read-your-writes"),
 	expectViolation(mutation.NewBug("miss a collection's first rule", "engine/tier/subscription.go",
 		"s.collections.Add(collection)", "if s.sequence == 0 { s.collections.Add(collection) }"), "read-your-writes"),
 }
@@ -36,6 +37,7 @@ var promiseBugs = []plantedBug{
 // ruleBugs each remove one rule, to show that the rule is needed and that a test reaches it.
 var ruleBugs = []plantedBug{
 	expectViolation(mutation.IgnoreOmittedMatches, lostWrite),
+	expectViolation(mutation.NewBug("name no shard of a remote reply", "router/routing/merge.go", "if attempt.RoundTrip > 0 {", "if false {"), "read-your-writes"),
 	{mutation.ProveTyposByExactRule, "TestSeedsWithTextMatches", "(" + lostWrite + ") violated"},
 	{mutation.LeaveQualityOutOfBounds, "TestSeedsWithTextMatches", "(" + lostWrite + ") violated"},
 	{mutation.IgnoreSimilarityInBounds, "TestSeedsWithSimilarities", "(" + lostWrite + ") violated"},

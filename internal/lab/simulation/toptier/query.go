@@ -80,6 +80,8 @@ func (q *runningQuery) FindUnproven(shards shard.Set, group int, last *query.Hit
 	return q.search.FindUnproven(shards, group, last)
 }
 
+func (q *runningQuery) ListRemoteShards() shard.Set { return q.search.ListRemoteShards() }
+
 func (q *runningQuery) HasEstimatedTails() bool { return q.search.HasEstimatedTails() }
 
 func (q *runningQuery) RecordOutcome(isProven bool) { q.search.RecordOutcome(isProven, q.now) }
