@@ -175,7 +175,7 @@ func (c *capacity) getMemory() *resource { return &(*c.resources.Load())[0] }
 func (c *capacity) getDiskHeadroom() int64 {
 	resources := c.resources.Load()
 	if resources == nil { // The log is still being replayed.
-		return math.MaxInt64 / 2
+		return store.UnmeasuredDiskHeadroom
 	}
 	disk := &(*resources)[1]
 	return min(disk.getHeadroom(), disk.Usable-disk.Used-disk.mergeBytes-c.snapshotSpaceBytes.Load()) - disk.savedIndexBytes

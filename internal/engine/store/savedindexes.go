@@ -30,6 +30,11 @@ const (
 	minSavePause    = 15 * time.Second
 	// A flood of writes has ended once the deltas of the last floodWindow, which holds a checkpoint, have under a quarter of the due cost.
 	floodWindow = 50 * time.Second
+	// A store that gains minImportRate entities a second over an importSampleInterval is importing, and saves no image for importPause.
+	// At about that rate, the next image is due as soon as one is complete. The memory limit ends every such growth.
+	minImportRate        = 20_000
+	importSampleInterval = 10 * time.Second
+	importPause          = 3 * importSampleInterval
 	// The files are discarded once the disk's headroom is below one part in headroomDivisor of their size.
 	headroomDivisor = 8
 )
@@ -61,6 +66,12 @@ type savedIndexes struct {
 	// The size of the files of series, and that of the image that is being written.
 	sizeBytes, stagedBytes atomic.Int64
 	nextSaveAt             atomic.Int64 // Nanoseconds since processStart.
+	lastSample             sizeSample   // Guarded by saveMutex.
+}
+
+type sizeSample struct {
+	entityCount int
+	takenAt     time.Time
 }
 
 // series is an unbroken sequence of deltas, and the image that the last ones follow. checkpointer.checkpointMutex guards it.
@@ -119,6 +130,9 @@ func formatDeltaName(number int) string { return fmt.Sprintf("delta-%d", number)
 
 func (x *savedIndexes) measureDiskBytes() int64 { return x.sizeBytes.Load() + x.stagedBytes.Load() }
 
+// isDiskMeasured is false while the caller of Open is still starting.
+func (x *savedIndexes) isDiskMeasured() bool { return x.getDiskHeadroom() != UnmeasuredDiskHeadroom }
+
 func (x *savedIndexes) getDiskHeadroom() int64 {
 	options := &x.store.options
 	if options.GetDiskHeadroom != nil {
@@ -139,16 +153,30 @@ func (x *savedIndexes) postponeSave(pause time.Duration) {
 	x.nextSaveAt.Store(int64(time.Since(processStart) + max(pause, minSavePause)))
 }
 
+// postponeSaveDuringImport requires that the caller holds saveMutex.
+func (x *savedIndexes) postponeSaveDuringImport(current sizeSample) {
+	elapsed := current.takenAt.Sub(x.lastSample.takenAt)
+	if elapsed < importSampleInterval {
+		return
+	}
+	if float64(current.entityCount-x.lastSample.entityCount) >= minImportRate*elapsed.Seconds() {
+		x.nextSaveAt.Store(max(x.nextSaveAt.Load(), int64(time.Since(processStart)+importPause)))
+	}
+	x.lastSample = current
+}
+
 // maintain writes a new image if one is due, or discards files that are no longer worth their cost.
 func (x *savedIndexes) maintain() error {
-	entityCount, minCount := x.store.CountEntities(), x.store.options.minSavedEntities
-	if x.store.Err() != nil || x.series.Load() == nil && entityCount < minCount {
-		return nil
-	}
 	if !x.saveMutex.TryLock() { // An erasure is saving.
 		return nil
 	}
 	defer x.saveMutex.Unlock()
+	entityCount, minCount := x.store.CountEntities(), x.store.options.minSavedEntities
+	x.postponeSaveDuringImport(sizeSample{entityCount, time.Now()})
+	isTooSmall := x.series.Load() == nil && entityCount < minCount
+	if x.store.Err() != nil || isTooSmall || !x.isDiskMeasured() {
+		return nil
+	}
 	x.store.checkpointMutex.Lock()
 	isDue, err := true, error(nil)
 	if current := x.series.Load(); current != nil {

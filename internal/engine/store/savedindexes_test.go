@@ -441,6 +441,34 @@ func TestSavedIndexesCountAsDiskSpaceAndGiveWay(t *testing.T) {
 	}
 }
 
+func TestNoImageIsStartedThatWouldBeWasted(t *testing.T) {
+	const sampleAge = 2 * importSampleInterval
+	const importedCount = minImportRate * int(sampleAge/time.Second)
+	for name, testCase := range map[string]struct {
+		addedCount    int
+		headroomBytes int64
+		expectsImage  bool
+	}{
+		"slow growth":           {importedCount / 2, 1 << 30, true},
+		"an import":             {100 * importedCount, 1 << 30, false},
+		"an unmeasured disk":    {0, UnmeasuredDiskHeadroom, false},
+		"too little disk space": {0, 1000, false},
+	} {
+		h := newSavingHarness(t, 2, Options{minSavedEntities: 1, GetDiskHeadroom: func() int64 { return testCase.headroomBytes }})
+		h.applyRandomEntries(300)
+		saved, isStarted := &h.store.savedIndexes, false
+		saved.saveMutex.Lock()
+		saved.whileSaving = func() { isStarted = true }
+		saved.lastSample = sizeSample{h.store.CountEntities() - testCase.addedCount, time.Now().Add(-sampleAge)}
+		saved.nextSaveAt.Store(0)
+		saved.saveMutex.Unlock()
+		assertion.RequireNoError(t, saved.maintain())
+		if isStarted != testCase.expectsImage {
+			t.Errorf("%s: an image was started: %t, expected %t", name, isStarted, testCase.expectsImage)
+		}
+	}
+}
+
 func TestSmallStoreSavesNoIndex(t *testing.T) {
 	h := newHarness(t, 1, Options{})
 	h.applyRandomEntries(300)

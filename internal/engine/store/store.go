@@ -40,6 +40,9 @@ var (
 	ErrClosed = errors.New("store is closed")
 )
 
+// UnmeasuredDiskHeadroom keeps the saved indexes as they are: it neither discards them, nor lets a routine save begin.
+const UnmeasuredDiskHeadroom = math.MaxInt64/2 - 1
+
 // Options configures a Store. Only Directory and ShardCount are required.
 type Options struct {
 	Directory  string
@@ -51,7 +54,7 @@ type Options struct {
 	// GetSafeTime returns the time by which expired entities leave the indexes. None do if it is nil or unconfirmed.
 	GetSafeTime func() (safeTime time.Time, isConfirmed bool)
 	// GetDiskHeadroom returns the bytes that the disk can take before writes are refused. The saved indexes give way before that.
-	// Nil means half of the free space.
+	// Nil means half of the free space. It may return UnmeasuredDiskHeadroom.
 	GetDiskHeadroom func() int64
 	Logger          *slog.Logger
 	Registry        prometheus.Registerer
