@@ -12,9 +12,8 @@ import (
 const (
 	// indexBytesPerTextByte is what one ranking takes for a text in which no word repeats.
 	indexBytesPerTextByte = 4
-	// A distinct term takes indexBytesPerTerm in a dictionary, and up to buildBytesPerTerm more while that is built.
+	// A distinct term takes indexBytesPerTerm in a dictionary, and up to segment.BuildBytesPerTerm more while that is built.
 	indexBytesPerTerm = 20
-	buildBytesPerTerm = 64
 	// A word of a fuzzy field takes up to vocabularyBytesPerTerm more, and as much again during a build.
 	vocabularyBytesPerTerm = 100
 	// emptyRankingBytes is the size of a memtable, and emptyStoreBytes that of the tables of a collection.
@@ -26,7 +25,7 @@ const (
 // and what a build takes in addition until it ends.
 func EstimateIndexBytes(collection *schema.Collection, value schema.Value) (indexBytes, buildBytes int) {
 	termCount := text.EstimateDistinctTerms(value)
-	indexBytes, buildBytes = max(indexBytesPerTextByte*len(value), indexBytesPerTerm*termCount), buildBytesPerTerm*termCount
+	indexBytes, buildBytes = max(indexBytesPerTextByte*len(value), indexBytesPerTerm*termCount), segment.BuildBytesPerTerm*termCount
 	if len(collection.FuzzyFields) > 0 {
 		indexBytes, buildBytes = indexBytes+vocabularyBytesPerTerm*termCount, buildBytes+vocabularyBytesPerTerm*termCount
 	}

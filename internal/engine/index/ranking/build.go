@@ -9,9 +9,7 @@ import (
 	"github.com/feeddb/feeddb/internal/base/offheap"
 	"github.com/feeddb/feeddb/internal/base/prefetch"
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
-	"github.com/feeddb/feeddb/internal/engine/index/segment"
 	"github.com/feeddb/feeddb/internal/engine/index/vocabulary"
-	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -20,9 +18,6 @@ const (
 	// batchLength is the number of entities whose cache misses are overlapped.
 	batchLength     = 64
 	maxMovedEntries = 1 << 14
-	// maxConcurrentSegments bounds the parts in progress by the weight of that many segments of the largest size, which follows
-	// the memory limit. With a part for each of many processors, the temporary memory would be that of the whole index.
-	maxConcurrentSegments = 6
 )
 
 // Build adds the existing entities, on all processors.
@@ -67,17 +62,22 @@ func (r *Ranking) buildAll(parallelism int) {
 	r.buildSlots(parallelism, int(r.store.SlotCount()), func(index int) entity.Slot { return entity.Slot(index) })
 }
 
-// buildSlots is the initial build, of the entities in slotCount slots.
+// buildSlots is the initial build, of the entities in slotCount slots. It takes several rounds only if they are small and fill the memory.
 func (r *Ranking) buildSlots(parallelism, slotCount int, getSlot func(index int) entity.Slot) {
-	build := r.beginBuild(r.group.initialBuilds)
-	if build == nil {
-		return
+	roundCount := 1 + slotCount/r.group.getMaxSortedEntries()
+	for round := range roundCount {
+		build := r.beginBuild(r.group.initialBuilds)
+		if build == nil {
+			return
+		}
+		first, end := slotCount*round/roundCount, slotCount*(round+1)/roundCount
+		build.parallelism = parallelism
+		build.collect(end-first, 0, func(index int) (uint32, Sequence) { return getSlot(first + index), 0 })
+		if !build.finish() {
+			return
+		}
 	}
-	build.parallelism = parallelism
-	build.collect(slotCount, 0, func(index int) (uint32, Sequence) { return getSlot(index), 0 })
-	if build.finish() {
-		r.isReady.Store(true)
-	}
+	r.isReady.Store(true)
 }
 
 func (r *Ranking) compactSegments(inputs []*Segment, weight int) {
@@ -120,17 +120,8 @@ type build struct {
 	entries     offheap.Buffer[buildEntry]
 	vocabulary  vocabulary.Vocabulary // Of the view that the build publishes.
 	totalWeight int                   // Of entries.
-	rankOffset  uint32                // Of the first output. It is not 0 if the build merges the later segments of other builds.
-}
-
-// buildPart is a range of a build's sorted entries that becomes one segment.
-type buildPart struct {
-	entries    []buildEntry
-	output     *Segment
-	sumLimits  offheap.Buffer[sumLimit] // By rank.
-	words      [][]byte                 // Of the output's fuzzy fields.
-	needsFlush bool
-	isTooLarge bool // The entries have more postings than a segment holds, so output is incomplete.
+	memory      *builderMemory
+	rankOffset  uint32 // Of the first output. It is not 0 if the build merges the later segments of other builds.
 }
 
 // forEachBatch calls visit within an epoch for consecutive batches of entries, after prefetching their
@@ -234,128 +225,6 @@ func (b *build) finish() bool {
 		}
 	})
 	return isPublished
-}
-
-// indexEntries returns the indexed parts of the sorted entries. If one has too many postings, it starts again with smaller parts.
-func (b *build) indexEntries() []*buildPart {
-	for {
-		// Each processor gets a part. Searches have those merged later if that is worth it.
-		parts := b.splitEntries(min(int(b.group.partWeight.Load()), max(b.totalWeight/b.parallelism+1, maxFirstWeight)))
-		b.forEachPart(parts, b.indexPart)
-		index := slices.IndexFunc(parts, func(part *buildPart) bool { return part.isTooLarge })
-		if index < 0 {
-			return parts
-		}
-		b.group.partWeight.Store(int64(max(parts[index].output.weight/2, 1)))
-		for _, part := range parts {
-			part.output.free()
-			part.sumLimits.Free()
-		}
-	}
-}
-
-// splitEntries divides the sorted entries into a first part, and later ones of equal weight up to maxWeight.
-func (b *build) splitEntries(maxWeight int) (parts []*buildPart) {
-	entries, remainingWeight := b.entries.Items, b.totalWeight
-	var yielder concurrency.Yielder
-	for start, end := 0, 0; start < len(entries); start = end {
-		output := &Segment{Generation: b.generation, RankOffset: b.rankOffset + uint32(start), isBusy: true}
-		limit := maxWeight
-		if output.isFirst() {
-			limit = min(limit, maxFirstWeight)
-		}
-		partWeight := remainingWeight/(1+remainingWeight/limit) + 1
-		for ; end < len(entries) && output.weight < partWeight; end++ {
-			output.weight += int(entries[end].weight)
-			yielder.Advance(1)
-		}
-		remainingWeight -= output.weight
-		b.assignBounds(output, entries, start, end)
-		parts = append(parts, &buildPart{entries: entries[start:end], output: output})
-	}
-	return parts
-}
-
-func (b *build) forEachPart(parts []*buildPart, process func(*buildPart)) {
-	if len(parts) == 1 {
-		process(parts[0])
-		return
-	}
-	var group errgroup.Group
-	group.SetLimit(b.countConcurrentParts(parts))
-	for _, part := range parts {
-		group.Go(func() error { process(part); return nil })
-	}
-	_ = group.Wait() // No function returns an error.
-}
-
-// countConcurrentParts returns the number of parts that are processed at a time.
-func (b *build) countConcurrentParts(parts []*buildPart) int {
-	if b.parallelism == 1 {
-		return 1
-	}
-	largestWeight := 1
-	for _, part := range parts {
-		largestWeight = max(largestWeight, part.output.weight)
-	}
-	// The first part is small. In a turn of its own, it would leave the other processors idle during the last part.
-	return min(b.parallelism+1, max(maxConcurrentSegments*b.group.maxSegmentWeight/largestWeight, 1))
-}
-
-// indexPart builds the inverted index of a part and computes its sum limits.
-func (b *build) indexPart(part *buildPart) {
-	output, rangeFields := part.output, b.store.Layout().RangeFields
-	output.slots, part.sumLimits = offheap.NewBuffer[uint32](len(part.entries)), offheap.NewBuffer[uint32](len(part.entries))
-	if output.isFirst() {
-		output.Columns = b.newColumns(part.entries)
-	}
-	output.FuzzyFields = b.group.GetFuzzyFields()
-	output.LacksWords = b.mayOmitWords(output)
-	builder := segment.NewBuilder(len(part.entries), len(rangeFields))
-	var (
-		row        entity.Row
-		terms      = entity.Terms{ConsumeBlobKeys: builder.AddWords, OmitsWords: output.LacksWords}
-		columnKeys []uint64
-	)
-	fuzzy := newFuzzyCollector(output.FuzzyFields)
-	b.forEachBatch(part.entries, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
-		if builder.CountPostings() > b.group.maxPostingCount {
-			return
-		}
-		b.prefetchTerms(layout, batch)
-		for index, entry := range batch {
-			rank := start + index
-			output.slots.Items[rank], terms.Keys, terms.KeywordCount, columnKeys = entry.taggedSlot, terms.Keys[:0], 0, columnKeys[:0]
-			isCurrent := layout.ReadRow(entry.slot(), &row) && b.readTerms(layout, entry.slot(), &row, &terms)
-			if isCurrent {
-				for column := range rangeFields {
-					key, _ := rangeFields[column].Key(row.Words)
-					columnKeys = append(columnKeys, key)
-				}
-				if output.isFirst() {
-					output.Columns.setRank(rank, row.IDKey, &terms)
-				}
-				part.sumLimits.Items[rank] = b.encodeSumLimit(b.computeMaxSum(output.Bound(uint32(rank)), &row))
-			}
-			keywordKeys := terms.Keys[:terms.KeywordCount]
-			if isCurrent && fuzzy != nil {
-				keywordKeys = fuzzy.addKeys(keywordKeys, b.store.Layout(), b.store.Record(row.Record))
-			}
-			if output.LacksWords { // A memtable has kept them.
-				terms.Keys = terms.Keys[:terms.KeywordCount]
-			}
-			builder.Add(terms.Keys[terms.KeywordCount:], keywordKeys, columnKeys)
-		}
-	})
-	if fuzzy != nil {
-		part.words, builder.UnsignedKeys = fuzzy.words, fuzzy.allKeys
-	}
-	part.isTooLarge = builder.CountPostings() > b.group.maxPostingCount && len(part.entries) > 1
-	if part.isTooLarge {
-		builder.Discard()
-		return
-	}
-	output.Segment = builder.Finish()
 }
 
 // findMemtableEntry locates the current entry of slot. The memtable is nil if it is not one of the build's.

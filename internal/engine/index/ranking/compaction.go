@@ -136,7 +136,7 @@ func (r *Ranking) claimCompaction(ratio float64) (inputs []*Segment, weight int,
 	}
 	if inputs == nil {
 		// The later segments of builds hold low scores. Only searches of rare terms open them, so only those pay for merging them.
-		inputs, isBehind = chooseCompaction(later, math.Inf(1), math.MaxInt, min(weightLimit, int(r.group.partWeight.Load())-1)), false
+		inputs, isBehind = chooseCompaction(later, math.Inf(1), math.MaxInt, min(weightLimit, r.group.maxSegmentWeight-1)), false
 	}
 	if inputs == nil {
 		return nil, 0, false

@@ -29,3 +29,22 @@ func TestBuildBoundsTheWeightOfConcurrentParts(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyTheOldestPartGrowsBeyondTheMemoryOfABuild(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := newBuilderMemory(100)
+		oldest, second, third := memory.addHolder(), memory.addHolder(), memory.addHolder()
+		second.waitForRoom(50)
+		oldest.waitForRoom(200)
+		var grownCount atomic.Int64
+		go func() { second.waitForRoom(90); grownCount.Add(1) }()
+		go func() { third.waitForRoom(20); grownCount.Add(1) }()
+		for expectedCount, next := range []*memoryHolder{oldest, second, third} {
+			synctest.Wait()
+			if actualCount := grownCount.Load(); actualCount != int64(expectedCount) {
+				t.Errorf("%d parts have gone on after %d releases, expected %d", actualCount, expectedCount, expectedCount)
+			}
+			next.release()
+		}
+	})
+}

@@ -87,6 +87,15 @@ func newFuzzyCollector(fields schema.FieldList) *fuzzyCollector {
 	return c
 }
 
+// estimateBytes returns about the memory of the collector, which may be nil.
+func (c *fuzzyCollector) estimateBytes() int {
+	const bytesPerWord = 160
+	if c == nil {
+		return 0
+	}
+	return bytesPerWord * len(c.words)
+}
+
 // addKeys records the words of an entity. It returns keywordKeys and the keys of the entity's prefixes and length, with repeats.
 // The result is valid until the next call.
 func (c *fuzzyCollector) addKeys(keywordKeys []uint64, layout *entity.Layout, record entity.Record) []uint64 {

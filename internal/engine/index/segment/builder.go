@@ -18,6 +18,8 @@ const (
 	maxChunkLength = 1 << 19
 	// MaxPostingCount bounds the distinct terms of all ranks, so that every offset in Segment.postings is below denseFlag.
 	MaxPostingCount = 1 << 30
+	// BuildBytesPerTerm is what a distinct term takes at most in a builder, beside its entry in the dictionary.
+	BuildBytesPerTerm = 64
 )
 
 // Builder builds a Segment from entities that are added in rank order.
@@ -174,6 +176,11 @@ func (b *Builder) appendOrdinals(ordinals []uint32, keys []uint64) []uint32 {
 
 // CountPostings returns an upper bound of the postings of the ranks so far.
 func (b *Builder) CountPostings() int { return b.postingCount + len(b.pendingKeys) }
+
+// EstimateTemporaryBytes returns about the highest memory that the builder takes beside its segment, if no more ranks are added.
+func (b *Builder) EstimateTemporaryBytes() int {
+	return BuildBytesPerTerm*int(b.termCount) + 4*b.CountPostings() + 8*len(b.columns)*int(b.rankCount)
+}
 
 // Discard frees a builder that is not finished.
 func (b *Builder) Discard() {

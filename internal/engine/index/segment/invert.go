@@ -122,12 +122,16 @@ func (v *inverter) suitsTextSignatures(isWord []bool) bool {
 	return wordCount > 0 && wordCount <= maxSignedWords*v.length
 }
 
-// maxSparseTerms is the term count up to which a dictionary is half empty, which shortens its probes.
-const maxSparseTerms = 1 << 17
+// countSpareEntries returns the empty entries of a dictionary. A small one is half empty, which shortens its probes, unless
+// its ranks have many distinct terms: such entities fill the memory with many segments, each of which would pay for that.
+func (s *Segment) countSpareEntries(termCount int) int {
+	const minSparseTerms, maxSparseTerms, sparseTermsPerRank = 1 << 15, 1 << 17, 4
+	return max(termCount/4, min(termCount, maxSparseTerms, max(sparseTermsPerRank*s.length, minSparseTerms)))
+}
 
 // allocateLists sizes the dictionary and the lists. cursors holds the number of ranks of each term.
 func (v *inverter) allocateLists(terms []builderTerm, isWord []bool, unsignedKeys map[uint64]struct{}) {
-	v.homeCount = uint64(1 + len(terms) + max(len(terms)/4, min(len(terms), maxSparseTerms)))
+	v.homeCount = uint64(1 + len(terms) + v.countSpareEntries(len(terms)))
 	end, postingCount := uint64(0), 1
 	for _, term := range terms {
 		end = max(end, v.findHome(term.key)) + 1
