@@ -106,7 +106,7 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 	n.createViewerCopy()
 	storeOptions.BeforeApply, storeOptions.BeforeApplyPack = outbox.Append, outbox.AppendPack
 	holdReply := func(collections schema.CollectionSet, appliedAt time.Time, send func()) {
-		outbox.HastenDelivery(collections)
+		outbox.HastenDelivery(collections, appliedAt)
 		tiers.HoldReply(collections, appliedAt, send)
 	}
 	storage, err := storagenode.Open(storagenode.Options{

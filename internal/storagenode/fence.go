@@ -72,15 +72,19 @@ func (n *Node) replyToFence(fence *replication.Fence) {
 	}
 }
 
-// checkViewerCopy tells the router of a finished immediate write whether it must fence its region's viewer copy.
-func (n *Node) checkViewerCopy(pending *pendingWrite) storageapi.ViewerCopyState {
-	if n.options.CheckViewerCopy == nil {
-		return storageapi.ViewerCopyUnaffected
-	}
+func (n *Node) mayBeUnapplied(pending *pendingWrite) bool {
 	serving := n.freshness.Load().Evaluate(0).Serving
-	mayBeUnapplied := func(op replication.Op) bool { return !serving.Contains(op.Shard) }
-	if pending.application == nil || slices.ContainsFunc(pending.write.Ops, mayBeUnapplied) {
+	return pending.application == nil || slices.ContainsFunc(pending.write.Ops, func(op replication.Op) bool { return !serving.Contains(op.Shard) })
+}
+
+// checkViewerCopy tells the router of a finished write whether it must fence its region's viewer copy.
+func (n *Node) checkViewerCopy(pending *pendingWrite) storageapi.ViewerCopyState {
+	switch {
+	case pending.frame.IsEventual || n.options.CheckViewerCopy == nil:
+		return storageapi.ViewerCopyUnaffected
+	case pending.mayBeUnapplied:
 		return n.options.CheckViewerCopy(pending.collections, time.Time{})
+	default:
+		return n.options.CheckViewerCopy(pending.collections, pending.appliedAt)
 	}
-	return n.options.CheckViewerCopy(pending.collections, pending.appliedAt)
 }

@@ -73,7 +73,7 @@ type Options struct {
 	// called with an empty reply as soon as such writes are applied, so that its delay overlaps their wait for a second log.
 	BeforeWriteReply func(collections schema.CollectionSet, appliedAt time.Time, reply func())
 	// CheckViewerCopy, if set, reports whether the region's viewer copy has what was applied to collections by appliedAt.
-	// A zero appliedAt stands for a write that may have entered the store in a snapshot. It must not block.
+	// A zero appliedAt stands for a write that may have entered the store in a snapshot. It is called by the reply of BeforeWriteReply, and must not block.
 	CheckViewerCopy func(collections schema.CollectionSet, appliedAt time.Time) storageapi.ViewerCopyState
 	// UseIdleTime, if set, is store.Store.UseIdleTime for the other stores of the process.
 	UseIdleTime func(time.Duration)

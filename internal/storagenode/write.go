@@ -35,6 +35,8 @@ type pendingWrite struct {
 	collections schema.CollectionSet
 	appliedAt   time.Time
 	application *application // Nil unless the write depends only on the entries of one live batch.
+	// mayBeUnapplied is set if some op may have entered the store in a snapshot, and so not by appliedAt through the outbox.
+	mayBeUnapplied bool
 }
 
 // startWrite leads to one call of advanceFrame, after which pending.write.Reply is final.
@@ -167,10 +169,9 @@ func (n *Node) finishWrite(pending *pendingWrite) {
 		// The router may have another shard map, with no voter in reach. A refresh updates whichever is older.
 		n.options.Meta.Refresh(pending.call.From)
 	}
-	pending.write.Reply.ViewerCopy, pending.write.Reply.LayoutEpoch = storageapi.ViewerCopyUnaffected, n.findLayoutEpoch(pending)
+	pending.write.Reply.LayoutEpoch = n.findLayoutEpoch(pending)
 	if !pending.frame.IsEventual {
-		pending.appliedAt = pending.getAppliedTime()
-		pending.write.Reply.ViewerCopy = n.checkViewerCopy(pending)
+		pending.appliedAt, pending.mayBeUnapplied = pending.getAppliedTime(), n.mayBeUnapplied(pending)
 	}
 	n.advanceFrame(pending.frame)
 }

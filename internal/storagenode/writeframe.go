@@ -14,6 +14,7 @@ import (
 // Its writes are independent of each other, and it is answered once all of them have finished.
 type pendingFrame struct {
 	storageapi.WriteFrame
+	node   *Node
 	call   *transport.Request
 	writes []*pendingWrite // Indexed like Requests. Further elements are spare.
 	// unfinishedCount counts the unfinished writes, plus 1 until the handler has started all of them.
@@ -31,7 +32,7 @@ func (n *Node) newWriteHandler(decode func(*storageapi.WriteFrame, []byte) error
 			call.ReplyError(err)
 			return
 		}
-		frame.call = call
+		frame.node, frame.call = n, call
 		frame.unfinishedCount.Store(int32(len(frame.Requests)) + 1)
 		for len(frame.writes) < len(frame.Requests) {
 			frame.writes = append(frame.writes, &pendingWrite{frame: frame})
@@ -65,6 +66,7 @@ func (n *Node) advanceFrame(frame *pendingFrame) {
 func (f *pendingFrame) reply() {
 	f.encoded = f.encoded[:0]
 	for _, pending := range f.writes[:len(f.Requests)] {
+		pending.write.Reply.ViewerCopy = f.node.checkViewerCopy(pending)
 		f.encoded = pending.write.Reply.AppendTo(f.encoded)
 	}
 	if len(f.Requests) == 1 && f.writes[0].err != nil { // An error would fail the other requests too.

@@ -6,7 +6,7 @@ import (
 	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
-// ReaderLease makes Publisher.HoldReply wait for a reader, which is a copy of all collections that the Publisher does not feed.
+// ReaderLease makes Publisher.HoldReply wait for a reader or a viewer copy, neither of which the Publisher feeds.
 // It is safe for concurrent use.
 type ReaderLease struct {
 	gate  *writeGate
@@ -16,9 +16,9 @@ type ReaderLease struct {
 // NewReaderLease returns a lease that holds nothing until it is renewed.
 func (p *Publisher) NewReaderLease() *ReaderLease { return &ReaderLease{gate: &p.gate} }
 
-// Renew records that the reader may serve until expiry. It must precede the message that allows that.
-func (l *ReaderLease) Renew(expiry, now time.Time) {
-	l.gate.beginUpdate(&l.lease, schema.AllCollections(), expiry, now)
+// Renew holds writes on collections until expiry. It must precede the message that allows a reader to serve until then.
+func (l *ReaderLease) Renew(collections schema.CollectionSet, expiry, now time.Time) {
+	l.gate.beginUpdate(&l.lease, collections, expiry, now)
 }
 
 // Confirm records that the reader has every write that was applied before asOf.

@@ -258,7 +258,7 @@ func (c *viewerCopy) recordApplication(entries []stream.Entry) {
 		if op, _ := c.world.history.findOp(entry.Payload); op != nil {
 			c.appliedAt[op] = c.readClock()
 			if op.isImmediate {
-				c.outbox.HastenDelivery(viewerSelection.Collections)
+				c.outbox.HastenDelivery(viewerSelection.Collections, c.appliedAt[op])
 			}
 		}
 	}
@@ -275,6 +275,7 @@ func (c *viewerCopy) checkWrite(sent *attempt) storageapi.ViewerCopyState {
 			appliedAt = c.appliedAt[op]
 		}
 	}
+	c.outbox.HastenDelivery(viewerSelection.Collections, appliedAt)
 	state := c.outbox.CheckViewerCopy(viewerSelection.Collections, appliedAt)
 	if state == storageapi.ViewerCopyConfirmed {
 		c.world.record("copy confirmed", c.ID)

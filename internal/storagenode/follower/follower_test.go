@@ -85,7 +85,7 @@ func (s *fakeSource) CatalogVersion() uint64         { return 0 }
 func (s *fakeSource) Now() time.Time                 { return time.UnixMilli(0) }
 
 func newReaderOutbox(publisher *tier.Publisher) *Outbox {
-	outbox := NewOutbox(OutboxOptions{Self: "source", NewLease: publisher.NewReaderLease, LimitBytes: MaxOutboxBytes, Now: time.Now, Random: rand.Uint64})
+	outbox := NewOutbox(OutboxOptions{Self: "source", IsForReaders: true, NewLease: publisher.NewReaderLease, LimitBytes: MaxOutboxBytes, Now: time.Now, Random: rand.Uint64})
 	outbox.Configure(&shardmap.Map{Nodes: []shardmap.Node{{ID: "reader", Source: "source"}}}, Selection{})
 	return outbox
 }
@@ -116,7 +116,7 @@ func TestWriteReplyWaitsForReaderUntilItsLeaseEnds(t *testing.T) {
 		publisher := newPublisher()
 		outbox, sent := newReaderOutbox(publisher), make(chan struct{}, 10)
 		holdReply := func() {
-			outbox.HastenDelivery(schema.AllCollections())
+			outbox.HastenDelivery(schema.AllCollections(), time.Now())
 			publisher.HoldReply(schema.AllCollections(), time.Now(), func() { sent <- struct{}{} }, time.Now())
 		}
 		write := func() {

@@ -88,6 +88,9 @@ func (o *Outbox) wakeIfDue(mirror *mirrorProgress) {
 	if mirror.waiting != nil && o.isDue(mirror.waiting) {
 		mirror.waiting.wake()
 		mirror.waiting = nil
+		if o.format == formatViewerCopy { // A write may finish before the reply is built.
+			o.renewLease(mirror, o.options.Now())
+		}
 	}
 }
 
@@ -97,8 +100,10 @@ func (o *Outbox) isDue(pull *HeldPull) bool {
 		return true
 	case index >= o.countBatches():
 		return false
+	case o.format == formatReader, pull.mirror.isInRegion && !pull.mirror.confirmedAsOf.After(o.urgentAsOf):
+		return true
 	default:
-		return pull.mirror.isInRegion && index < o.urgentCount || o.endOffset-o.batches[index-o.firstIndex].offset >= maxDeferredBytes
+		return o.endOffset-o.batches[index-o.firstIndex].offset >= maxDeferredBytes
 	}
 }
 
@@ -194,8 +199,8 @@ func (o *Outbox) readBatches(pull *HeldPull, startIndex uint64, reply *pullReply
 		return batches, nil
 	}
 	mirror.servedAt, mirror.servedCount = o.options.Now(), nextIndex
-	if len(reply.proofs) > 0 && mirror.lease != nil {
-		mirror.lease.Renew(mirror.servedAt.Add(leaseTime), mirror.servedAt)
+	if len(reply.proofs) > 0 || o.format == formatViewerCopy {
+		o.renewLease(mirror, mirror.servedAt)
 	}
 	return batches, nil
 }

@@ -25,12 +25,16 @@ const (
 	packBatchBytes     = 64 << 10
 	// leaseTime allows for a reader's clock that runs slower than its source's.
 	leaseTime = storageapi.ServingLease * 101 / 100
+	// maxConfirmationDelay is how long after a reply to the region's viewer copy writes wait for its next pull.
+	maxConfirmationDelay = 50 * time.Millisecond
 )
 
 // OutboxOptions configures an Outbox.
 type OutboxOptions struct {
 	Self shardmap.NodeID
-	// NewLease is set for the outbox of readers, and nil for that of viewer copies.
+	// IsForReaders is false for the outbox of viewer copies.
+	IsForReaders bool
+	// NewLease may be nil unless IsForReaders is set. No reply then waits for a mirror.
 	NewLease   func() *tier.ReaderLease
 	LimitBytes int
 	Now        func() time.Time // A monotonic clock.
@@ -42,7 +46,9 @@ type OutboxOptions struct {
 //
 // It also knows what the mirrors of its region have applied. A reader hears only from its source, so the reply to an immediate write
 // waits for it in the node's write gate. A viewer copy also takes leases from other regions, which its source cannot wait out.
-// So that reply only says whether the copy has the write, and otherwise the router fences the copy (see CopyFence).
+// So that reply says whether the copy has the write, and otherwise the router fences the copy (see CopyFence).
+// A fence costs several times a confirmation, and would make a busy copy later still. So the reply also waits in the
+// gate for a copy that is pulling, but only for maxConfirmationDelay. No guarantee depends on that wait.
 type Outbox struct {
 	options    OutboxOptions
 	format     pullFormat
@@ -56,9 +62,20 @@ type Outbox struct {
 	// Invariant: firstIndex <= countBatches(), and the batches hold endOffset - batches[0].offset bytes.
 	firstIndex uint64
 	endOffset  int
-	// urgentCount is the number of batches for which the region's mirrors do not wait for the next proof.
-	urgentCount uint64
-	scratch     []byte
+	// urgentAsOf is when the last immediate write was applied. A viewer copy of the region that has confirmed it waits for the next proof.
+	urgentAsOf time.Time
+	scratch    []byte
+
+	// confirmationMutex follows mutex and the write gate's, which calls CheckViewerCopy.
+	confirmationMutex sync.Mutex
+	confirmation      copyConfirmation
+}
+
+// copyConfirmation states that the region's viewer copies have every entry of collections that was applied before asOf.
+type copyConfirmation struct {
+	collections schema.CollectionSet
+	hasCopies   bool
+	asOf        time.Time
 }
 
 type batch struct {
@@ -71,7 +88,7 @@ type batch struct {
 type mirrorProgress struct {
 	node           shardmap.NodeID
 	isInRegion     bool
-	lease          *tier.ReaderLease // Nil for a viewer copy.
+	lease          *tier.ReaderLease // Nil for a mirror in another region.
 	processedCount uint64            // The batches that the mirror has acknowledged.
 	// The last reply that reached the end of the outbox was built at servedAt, and ended at servedCount.
 	servedAt    time.Time
@@ -84,7 +101,7 @@ type mirrorProgress struct {
 // NewOutbox returns an Outbox without mirrors.
 func NewOutbox(options OutboxOptions) *Outbox {
 	o := &Outbox{options: options, format: formatViewerCopy, id: options.Random()}
-	if options.NewLease != nil {
+	if options.IsForReaders {
 		o.format = formatReader
 	}
 	return o
@@ -113,6 +130,7 @@ func (o *Outbox) Configure(layout *shardmap.Map, selection Selection) {
 		delete(isInRegion, "")
 	}
 	o.setMirrors(isInRegion)
+	o.publishConfirmation()
 }
 
 func (o *Outbox) setMirrors(isInRegion map[shardmap.NodeID]bool) {
@@ -129,14 +147,27 @@ func (o *Outbox) setMirrors(isInRegion map[shardmap.NodeID]bool) {
 			continue
 		}
 		added := &mirrorProgress{node: id, isInRegion: isInRegion[id]}
-		if o.format == formatReader {
+		if added.isInRegion && o.options.NewLease != nil {
 			added.lease = o.options.NewLease()
-			added.lease.Renew(now.Add(leaseTime), now) // The previous process may have granted one.
+		}
+		if o.format == formatReader {
+			o.renewLease(added, now) // The previous process may have granted one.
 		}
 		o.mirrors = append(o.mirrors, added)
 	}
 	if hadMirrors := o.hasMirrors.Swap(len(isInRegion) > 0); hadMirrors && len(isInRegion) == 0 {
 		o.id, o.firstIndex, o.batches = o.options.Random(), o.countBatches(), nil // A cursor would not show the entries that are not stored.
+	}
+}
+
+// renewLease makes the replies to immediate writes wait for mirror.
+func (o *Outbox) renewLease(mirror *mirrorProgress, now time.Time) {
+	switch {
+	case mirror.lease == nil:
+	case o.format == formatReader:
+		mirror.lease.Renew(schema.AllCollections(), now.Add(leaseTime), now)
+	default:
+		mirror.lease.Renew(o.filter.Collections, now.Add(maxConfirmationDelay), now)
 	}
 }
 
@@ -209,9 +240,6 @@ func (o *Outbox) finishBatch() {
 	for len(o.batches) > 0 && o.isOldestBatchDue(now) {
 		o.batches[0], o.batches, o.firstIndex = batch{}, o.batches[1:], o.firstIndex+1
 	}
-	if o.format == formatReader {
-		o.urgentCount = o.countBatches()
-	}
 	o.wakeDuePulls()
 }
 
@@ -225,44 +253,62 @@ func (o *Outbox) isOldestBatchDue(now time.Time) bool {
 
 func (o *Outbox) countBatches() uint64 { return o.firstIndex + uint64(len(o.batches)) }
 
-// HastenDelivery follows the application of immediate writes on collections, and precedes the holding of their reply.
+// HastenDelivery takes immediate writes on collections that were applied by appliedAt, and precedes the holding of their reply.
 // A mirror that has the whole outbox sends no pull that would confirm them.
-func (o *Outbox) HastenDelivery(collections schema.CollectionSet) {
+func (o *Outbox) HastenDelivery(collections schema.CollectionSet, appliedAt time.Time) {
 	if !o.hasMirrors.Load() {
 		return
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.format == formatReader || o.filter.Collections.Overlaps(collections) {
-		o.urgentCount = o.countBatches()
-		o.wakeDuePulls()
-		for _, mirror := range o.mirrors {
-			o.confirmProgress(mirror)
-		}
+	if o.format == formatViewerCopy && !o.filter.Collections.Overlaps(collections) {
+		return
 	}
-}
-
-// CheckViewerCopy is storagenode.Options.CheckViewerCopy.
-func (o *Outbox) CheckViewerCopy(collections schema.CollectionSet, appliedAt time.Time) storageapi.ViewerCopyState {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if !o.filter.Collections.Overlaps(collections) {
-		return storageapi.ViewerCopyUnaffected
+	if appliedAt.After(o.urgentAsOf) {
+		o.urgentAsOf = appliedAt
 	}
 	for _, mirror := range o.mirrors {
-		if hasWrite := !appliedAt.IsZero() && o.confirmProgress(mirror).After(appliedAt); mirror.isInRegion && !hasWrite {
-			return storageapi.ViewerCopyUnconfirmed
+		if mirror.isInRegion {
+			o.confirmProgress(mirror)
+			o.wakeIfDue(mirror)
 		}
 	}
-	return storageapi.ViewerCopyConfirmed
 }
 
-// confirmProgress returns a time such that the mirror has every entry that was applied before it, up to this call.
-func (o *Outbox) confirmProgress(mirror *mirrorProgress) (asOf time.Time) {
+// CheckViewerCopy is storagenode.Options.CheckViewerCopy. It follows HastenDelivery.
+func (o *Outbox) CheckViewerCopy(collections schema.CollectionSet, appliedAt time.Time) storageapi.ViewerCopyState {
+	o.confirmationMutex.Lock()
+	defer o.confirmationMutex.Unlock()
+	hasWrite := !appliedAt.IsZero() && o.confirmation.asOf.After(appliedAt)
+	switch {
+	case !o.confirmation.collections.Overlaps(collections):
+		return storageapi.ViewerCopyUnaffected
+	case o.confirmation.hasCopies && !hasWrite:
+		return storageapi.ViewerCopyUnconfirmed
+	default:
+		return storageapi.ViewerCopyConfirmed
+	}
+}
+
+func (o *Outbox) publishConfirmation() {
+	next := copyConfirmation{collections: o.filter.Collections}
+	for _, mirror := range o.mirrors {
+		if isEarliest := !next.hasCopies || mirror.confirmedAsOf.Before(next.asOf); mirror.isInRegion && isEarliest {
+			next.hasCopies, next.asOf = true, mirror.confirmedAsOf
+		}
+	}
+	o.confirmationMutex.Lock()
+	defer o.confirmationMutex.Unlock()
+	o.confirmation = next
+}
+
+// confirmProgress advances mirror.confirmedAsOf, and releases the replies that wait for that.
+func (o *Outbox) confirmProgress(mirror *mirrorProgress) {
 	now := o.options.Now()
+	var asOf time.Time
 	switch {
 	case mirror.servedAt.IsZero(), mirror.processedCount < mirror.servedCount: // At first it may still hold the state of the previous process.
-		return mirror.confirmedAsOf
+		return
 	case mirror.processedCount >= o.countBatches():
 		mirror.confirmedAsOf, asOf = now, now.Add(time.Nanosecond)
 	case mirror.servedAt.After(mirror.confirmedAsOf):
@@ -270,8 +316,8 @@ func (o *Outbox) confirmProgress(mirror *mirrorProgress) (asOf time.Time) {
 	default:
 		asOf = mirror.confirmedAsOf
 	}
+	o.publishConfirmation()
 	if mirror.lease != nil {
 		mirror.lease.Confirm(asOf, now)
 	}
-	return asOf
 }

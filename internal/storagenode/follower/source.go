@@ -31,9 +31,9 @@ type Source struct {
 // NewSource must precede the opening of the node, so that the outboxes learn of each catalog before its store does.
 // memoryLimitBytes is that of the node, or 0.
 func NewSource(self shardmap.NodeID, cache *meta.Cache, newLease func() *tier.ReaderLease, memoryLimitBytes int64) *Source {
-	options := OutboxOptions{Self: self, NewLease: newLease, LimitBytes: MaxOutboxBytes, Now: time.Now, Random: rand.Uint64}
+	options := OutboxOptions{Self: self, IsForReaders: true, NewLease: newLease, LimitBytes: MaxOutboxBytes, Now: time.Now, Random: rand.Uint64}
 	s := &Source{readers: NewOutbox(options), cache: cache}
-	options.NewLease, options.LimitBytes = nil, int(limitToShare(MaxOutboxBytes, memoryLimitBytes, 64))
+	options.IsForReaders, options.LimitBytes = false, int(limitToShare(MaxOutboxBytes, memoryLimitBytes, 64))
 	s.viewerCopies = NewOutbox(options)
 	cache.Subscribe(func(state *meta.State) {
 		s.readers.Configure(state.Map, Selection{})
@@ -63,9 +63,9 @@ func (s *Source) AppendPack(source pack.Pack) {
 }
 
 // HastenDelivery is that of both outboxes.
-func (s *Source) HastenDelivery(collections schema.CollectionSet) {
-	s.readers.HastenDelivery(collections)
-	s.viewerCopies.HastenDelivery(collections)
+func (s *Source) HastenDelivery(collections schema.CollectionSet, appliedAt time.Time) {
+	s.readers.HastenDelivery(collections, appliedAt)
+	s.viewerCopies.HastenDelivery(collections, appliedAt)
 }
 
 // CheckViewerCopy is storagenode.Options.CheckViewerCopy.

@@ -1,11 +1,16 @@
 package follower
 
 import (
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/base/assertion"
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/engine/tier"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
 	"github.com/feeddb/feeddb/internal/replication/stream"
@@ -21,9 +26,11 @@ func newViewerCatalog() *schema.Catalog {
 	}}
 }
 
+var viewerLayout = &shardmap.Map{Shards: []shardmap.Replicas{{Full: []shardmap.NodeID{"source"}, Log: []shardmap.NodeID{"copy"}}}}
+
 func newViewerOutbox(limitBytes int, now func() time.Time) *Outbox {
 	outbox := NewOutbox(OutboxOptions{Self: "source", LimitBytes: limitBytes, Now: now, Random: rand.Uint64})
-	outbox.Configure(&shardmap.Map{Shards: []shardmap.Replicas{{Full: []shardmap.NodeID{"source"}, Log: []shardmap.NodeID{"copy"}}}}, SelectViewers(newViewerCatalog()))
+	outbox.Configure(viewerLayout, SelectViewers(newViewerCatalog()))
 	return outbox
 }
 
@@ -58,28 +65,124 @@ func TestOnlyImmediateWritesOfViewersWakeTheCopy(t *testing.T) {
 	if _, err := outbox.BeginPull("copy", request.encode(), func() { wakeCount++ }); err != nil {
 		t.Fatal(err)
 	}
+	now = now.Add(time.Millisecond)
+	appliedAt := now
 	outbox.Append([]stream.Entry{newOpEntry(1, itemsID, operation.KindAdd), newOpEntry(2, viewersID, operation.KindIncrement)})
 	outbox.Append([]stream.Entry{newOpEntry(3, viewersID, operation.KindAdd), newOpEntry(4, itemsID, operation.KindIncrement)})
 	items, viewers := schema.CollectionSet{1 << itemsID}, schema.CollectionSet{1 << viewersID}
-	outbox.HastenDelivery(items)
-	if state := outbox.CheckViewerCopy(items, now); wakeCount != 0 || state != storageapi.ViewerCopyUnaffected {
+	outbox.HastenDelivery(items, appliedAt)
+	if state := outbox.CheckViewerCopy(items, appliedAt); wakeCount != 0 || state != storageapi.ViewerCopyUnaffected {
 		t.Fatalf("an immediate write of items has caused %d wakeups, and has the state %d", wakeCount, state)
 	}
-	outbox.HastenDelivery(viewers)
-	if state := outbox.CheckViewerCopy(viewers, now); wakeCount != 1 || state != storageapi.ViewerCopyUnconfirmed {
+	outbox.HastenDelivery(viewers, appliedAt)
+	if state := outbox.CheckViewerCopy(viewers, appliedAt); wakeCount != 1 || state != storageapi.ViewerCopyUnconfirmed {
 		t.Fatalf("an immediate write of viewers has caused %d wakeups, and has the state %d", wakeCount, state)
 	}
 
-	request.waitTime = 0
+	now, request.waitTime = now.Add(time.Millisecond), 0
 	reply := pullAtOnce(t, outbox, "copy", request)
 	if entries := reply.entries; len(entries) != 2 || entries[0].omittedCount != 2 || len(entries[1].Payload) > 0 {
 		t.Fatalf("the entries are %+v, expected the third in place of the first three, and the fourth without its op", entries)
 	}
 	request.cursor = reply.next
 	pullAtOnce(t, outbox, "copy", request)
-	if state := outbox.CheckViewerCopy(viewers, now); state != storageapi.ViewerCopyConfirmed {
+	if state := outbox.CheckViewerCopy(viewers, appliedAt); state != storageapi.ViewerCopyConfirmed {
 		t.Errorf("the state is %d after the copy's acknowledgement", state)
 	}
+}
+
+// heldWriteTest has a viewer copy that pulls from an outbox with a write gate.
+type heldWriteTest struct {
+	*testing.T
+	publisher *tier.Publisher
+	outbox    *Outbox
+	request   pullRequest
+	pull      *HeldPull
+	isDue     bool
+	sequence  uint64
+	states    []storageapi.ViewerCopyState // Of the replies that were sent.
+}
+
+func newHeldWriteTest(t *testing.T) *heldWriteTest {
+	h := &heldWriteTest{T: t, publisher: newPublisher()}
+	h.outbox = NewOutbox(OutboxOptions{Self: "source", NewLease: h.publisher.NewReaderLease, LimitBytes: MaxOutboxBytes, Now: time.Now, Random: rand.Uint64})
+	h.outbox.Configure(viewerLayout, SelectViewers(newViewerCatalog()))
+	h.request = pullRequest{format: formatViewerCopy, selectionKey: h.outbox.filter.Key, waitTime: proofInterval}
+	h.request.cursor = pullAtOnce(t, h.outbox, "copy", h.request).next
+	h.beginPull()
+	return h
+}
+
+func (h *heldWriteTest) beginPull() {
+	time.Sleep(time.Millisecond)
+	var err error
+	h.isDue = false
+	h.pull, err = h.outbox.BeginPull("copy", h.request.encode(), func() { h.isDue = true })
+	assertion.RequireNoError(h, err)
+}
+
+func (h *heldWriteTest) finishPull() {
+	time.Sleep(time.Millisecond)
+	var reply pullReply
+	body, err := h.outbox.FinishPull(h.pull, &fakeSource{})
+	assertion.RequireNoError(h, errors.Join(err, reply.decode(body)))
+	h.request.cursor = reply.next
+}
+
+func (h *heldWriteTest) applyEntry() (appliedAt time.Time) {
+	time.Sleep(time.Millisecond)
+	h.sequence++
+	h.outbox.Append([]stream.Entry{newOpEntry(h.sequence, viewersID, operation.KindAdd)})
+	return time.Now()
+}
+
+func (h *heldWriteTest) finishWrite(appliedAt time.Time) {
+	viewers := h.outbox.filter.Collections
+	h.outbox.HastenDelivery(viewers, appliedAt)
+	h.publisher.HoldReply(viewers, appliedAt, func() { h.states = append(h.states, h.outbox.CheckViewerCopy(viewers, appliedAt)) }, time.Now())
+}
+
+func (h *heldWriteTest) requireStates(stage string, expected ...storageapi.ViewerCopyState) {
+	h.Helper()
+	if !slices.Equal(h.states, expected) {
+		h.Fatalf("%s: the replies have the states %v, expected %v", stage, h.states, expected)
+	}
+	h.states = nil
+}
+
+func TestWriteReplyWaitsBrieflyForAPullingCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHeldWriteTest(t)
+		h.finishWrite(h.applyEntry())
+		h.finishPull()
+		h.requireStates("before the acknowledgement")
+		h.beginPull()
+		h.requireStates("after the acknowledgement", storageapi.ViewerCopyConfirmed)
+
+		h.finishWrite(h.applyEntry())
+		h.finishPull()
+		time.Sleep(maxConfirmationDelay)
+		h.publisher.Advance(time.Now())
+		h.requireStates("once the copy is late", storageapi.ViewerCopyUnconfirmed)
+		h.finishWrite(h.applyEntry())
+		h.requireStates("while the copy is silent", storageapi.ViewerCopyUnconfirmed)
+	})
+}
+
+func TestConfirmedWriteCausesNoFurtherPull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHeldWriteTest(t)
+		appliedAt := h.applyEntry()
+		h.outbox.HastenDelivery(h.outbox.filter.Collections, appliedAt)
+		h.finishPull()
+		h.beginPull()
+		h.applyEntry() // Of another region.
+		h.finishWrite(appliedAt)
+		h.requireStates("at the end of the write", storageapi.ViewerCopyConfirmed)
+		if h.isDue {
+			t.Error("the pull is due, although the copy has every immediate write")
+		}
+	})
 }
 
 func TestViewerOutboxKeepsLittleOfItsOldEntries(t *testing.T) {
