@@ -48,11 +48,21 @@ func listInactiveMembers(replicas shardmap.Replicas) []shardmap.Member {
 	})
 }
 
+// listUnreadCopies returns the log replicas whose nodes have no full replica. One may not know that it has lost its last, and still serve its viewer copy.
+func (t *Tracker) listUnreadCopies(replicas shardmap.Replicas) (members []shardmap.Member) {
+	for _, node := range replicas.Log {
+		if t.findPeer(node) == nil {
+			members = append(members, shardmap.Member{Node: node, Kind: shardmap.KindLog})
+		}
+	}
+	return members
+}
+
 // assignMoves follows the assignment of Tracker.peers, and precedes that of Tracker.probed.
 func (t *Tracker) assignMoves(shardMap *shardmap.Map) {
 	t.moves = moves{mapEpoch: shardMap.Epoch, targets: make([][]fenceTarget, len(shardMap.Shards))}
 	for id, replicas := range shardMap.Shards {
-		for _, member := range listInactiveMembers(replicas) {
+		for _, member := range append(listInactiveMembers(replicas), t.listUnreadCopies(replicas)...) {
 			if node, _ := shardMap.FindNode(member.Node); node.Region != t.homeRegion {
 				continue
 			}
