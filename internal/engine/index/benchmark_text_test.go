@@ -1,7 +1,9 @@
 package index
 
 import (
+	"flag"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +11,8 @@ import (
 	"github.com/feeddb/feeddb/internal/lab/workload"
 	"github.com/feeddb/feeddb/internal/model/query"
 )
+
+var hasRealText = flag.Bool("real-text", false, "give the captions of BenchmarkTextMatch a vocabulary that grows with the items")
 
 // planTypedSearch converts a search of a search box, for one of 32 nodes.
 func (n *benchmarkNode) planTypedSearch(search workload.Query, weight float64) *nodeQuery {
@@ -24,6 +28,7 @@ func (n *benchmarkNode) planTypedSearch(search workload.Query, weight float64) *
 // BenchmarkTextMatch measures the searches of a search box on a node like that of BenchmarkDense, whose captions are fuzzy.
 func BenchmarkTextMatch(b *testing.B) {
 	node := newBenchmarkNode(b, (&workload.Workload{Config: workload.Config{ExtraFields: workload.FuzzyCaption}}).BuildItemSchema())
+	node.HasRealText = *hasRealText
 	start := time.Now()
 	node.loadItems(uint32(node.ItemCount))
 	if *writeSeconds > 0 {
@@ -51,6 +56,7 @@ func BenchmarkTextMatch(b *testing.B) {
 		{"any-word-unweighted", node.DrawAnyWordQuery, 0}, {"any-word", node.DrawAnyWordQuery, 20}, {"any-word-1000", node.DrawAnyWordQuery, 1000},
 	} {
 		b.Run(benchmarked.name, func(b *testing.B) {
+			pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("case", benchmarked.name)))
 			var meter queryMeter
 			var durations []time.Duration
 			for random := node.NewRandom(1); b.Loop(); {

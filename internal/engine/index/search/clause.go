@@ -15,6 +15,7 @@ type clause struct {
 	listMemory [1]segment.List // Holds lists while that is short.
 	isNegated  bool
 	isOptional bool   // It only saves the rows of ranks that a search would reject.
+	isOfWords  bool   // It is a word or a quorum of a wordPlan.
 	timer      *timer // Of the search.
 	count      int    // An estimate of the number of ranks.
 	// postings is the whole set if that is one sparse list.
@@ -78,11 +79,16 @@ func (c *clause) finish(rankCount int) (head uint32) {
 
 // getTextBits returns the bits that the text signatures of driver have for every rank in the set.
 func (c *clause) getTextBits(driver *segment.List) uint32 {
-	if c.isNegated || len(c.lists) != 1 || driver.TextBits == 0 {
+	if c.isNegated || len(c.lists) != 1 {
 		return 0
 	}
+	return findSignedBits(&c.lists[0], driver)
+}
+
+// findSignedBits returns the bits that the text signatures of driver have for every rank in list.
+func findSignedBits(list, driver *segment.List) uint32 {
 	// A signature lacks the bits of its own list, which has the same TextBits.
-	if list := &c.lists[0]; list.Count >= driver.Count && list.TextBits != driver.TextBits {
+	if driver.TextBits != 0 && list.Count >= driver.Count && list.TextBits != driver.TextBits {
 		return list.TextBits
 	}
 	return 0

@@ -28,11 +28,12 @@ const (
 // cursor iterates over the ranks of a driving list that are in all clauses of its segment,
 // or over a run of the head.
 type cursor struct {
-	run     *head.Run // If it is set, plan and segment are nil.
-	scan    *runScan  // Of run.
-	sums    *sumScan  // If it is set, the cursor reads windows of all ranks.
-	plan    *segmentPlan
-	segment *ranking.Segment
+	run      *head.Run // If it is set, plan and segment are nil.
+	scan     *runScan  // Of run.
+	sums     *sumScan  // If it is set, the cursor reads windows of all ranks.
+	wordScan *wordScan // If it is set, it finds the ranks.
+	plan     *segmentPlan
+	segment  *ranking.Segment
 	// boost is an upper bound for the entities that no cursor with a higher boost proposes.
 	boost    float64
 	index    uint32 // In traversal.cursors.

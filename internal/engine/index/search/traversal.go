@@ -222,6 +222,9 @@ func (s *traverser) runTask() {
 	default:
 		if current.cursor == nil {
 			current.cursor = s.openCursor(current)
+			if current.term == nil && shouldScanWords(plan) {
+				current.cursor.wordScan = openWordScan(plan)
+			}
 		}
 		cursor := current.cursor
 		s.advanceCursor(cursor)
@@ -243,9 +246,12 @@ func (s *segmentPlanner) filterByCounters(cursor *cursor, ranks []uint32) []uint
 // advanceCursor proposes the next candidates of a cursor over a segment.
 func (s *traverser) advanceCursor(cursor *cursor) {
 	earlierCount := len(s.proposed.boosted)
-	if cursor.sums != nil {
+	switch {
+	case cursor.sums != nil:
 		s.proposeSums(cursor)
-	} else {
+	case cursor.wordScan != nil:
+		s.proposeRanks(cursor, s.filterByCounters(cursor, s.readScannedRanks(cursor)))
+	default:
 		ranks, nanoseconds := cursor.readChunk(&s.scratch)
 		s.timer.chargeTime(nanoseconds)
 		s.proposeRanks(cursor, s.filterByCounters(cursor, s.filterByQuality(cursor, ranks)))

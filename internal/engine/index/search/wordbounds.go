@@ -25,9 +25,10 @@ const (
 
 // qualityLimits holds what an entity needs for some quality.
 type qualityLimits struct {
-	minMatches  int
-	maxPenalty  text.Penalty // Of each word.
-	lengthClass int          // An index in entity.LengthClasses, or anyLength.
+	minMatches int
+	// maxExtraPenalty is the most by which the penalty of a word may exceed the lowest that it has for any rank.
+	maxExtraPenalty text.Penalty
+	lengthClass     int // An index in entity.LengthClasses, or anyLength.
 }
 
 // computeMinQuality returns a quality below which an entity whose base score plus boost is at most bound cannot enter the result.
@@ -51,12 +52,12 @@ func (m *wordMatcher) findMinMatches(minQuality float64) int {
 
 // findLimits requires that every entity that matches all words has penalties of at least minPenalty.
 func (m *wordMatcher) findLimits(minQuality float64, minPenalty int) qualityLimits {
-	limits := qualityLimits{minMatches: m.findMinMatches(minQuality), maxPenalty: text.PenaltyOneEdit, lengthClass: anyLength}
+	limits := qualityLimits{minMatches: m.findMinMatches(minQuality), maxExtraPenalty: text.PenaltyOneEdit, lengthClass: anyLength}
 	if limits.minMatches < len(m.Words) {
 		return limits
 	}
-	for limits.maxPenalty > text.PenaltyExact && m.Quality(len(m.Words), int(limits.maxPenalty), 1) < minQuality {
-		limits.maxPenalty--
+	for limits.maxExtraPenalty > 0 && m.Quality(len(m.Words), minPenalty+int(limits.maxExtraPenalty), 1) < minQuality {
+		limits.maxExtraPenalty--
 	}
 	limits.lengthClass = m.findLengthClass(len(m.Words), minPenalty, minQuality)
 	return limits
@@ -72,29 +73,54 @@ func (m *wordMatcher) findLengthClass(matchedCount, penaltySum int, minQuality f
 	})
 }
 
+// findMinCredit returns the lowest credit from the words of plan with which a rank may have minQuality.
+func (m *wordMatcher) findMinCredit(plan *wordPlan, minQuality float64) credit {
+	minMatches := max(m.findMinMatches(minQuality), plan.limits.minMatches)
+	admittedCount := sort.Search(maxPenaltySum+1, func(penaltySum int) bool { return m.Quality(minMatches, penaltySum, 1) < minQuality })
+	return credit(minMatches-plan.sureCount)*wordCredit - credit(admittedCount-1)
+}
+
+// qualityFilter tests ranks of one plan against minQuality. It keeps the length class of the last match, which the next one usually shares.
+type qualityFilter struct {
+	plan                                  *segmentPlan
+	minQuality                            float64
+	matchedCount, penaltySum, lengthClass int
+}
+
+// newQualityFilter returns the filter for the ranks of source from firstRank on.
+func (s *traverser) newQualityFilter(source *cursor, firstRank uint32) qualityFilter {
+	return qualityFilter{plan: source.plan, minQuality: s.computeMinQuality(source.segment.Bound(firstRank) + source.boost)}
+}
+
+// hasQuality reports false only if the entity at rank, which matches at most matchedCount words, has too low a quality.
+// If it matches that many, its penalties add up to at least penaltySum.
+func (s *traverser) hasQuality(filter *qualityFilter, rank uint32, matchedCount, penaltySum int) bool {
+	m, plan := &s.words, filter.plan
+	if matchedCount == 0 || m.Quality(matchedCount, penaltySum, 1) < filter.minQuality {
+		return false
+	}
+	if matchedCount != filter.matchedCount || penaltySum != filter.penaltySum {
+		filter.matchedCount, filter.penaltySum, filter.lengthClass = matchedCount, penaltySum, m.findLengthClass(matchedCount, penaltySum, filter.minQuality)
+	}
+	return !plan.words.hasLengths || filter.lengthClass == anyLength || s.findLengthList(plan, filter.lengthClass).containsRank(plan, rank)
+}
+
 // filterByQuality returns, in their memory, those of a cursor's ascending ranks whose quality may be high enough.
 func (s *traverser) filterByQuality(source *cursor, ranks []uint32) []uint32 {
-	m, plan := &s.words, source.plan
+	plan := source.plan
 	if len(ranks) == 0 || plan.words == nil {
 		return ranks
 	}
-	minQuality := s.computeMinQuality(source.segment.Bound(ranks[0]) + source.boost)
-	if minQuality <= 0 {
+	filter := s.newQualityFilter(source, ranks[0])
+	if filter.minQuality <= 0 {
 		return ranks
 	}
-	kept, last := ranks[:0], struct{ matchedCount, penaltySum, lengthClass int }{}
+	kept := ranks[:0]
 	for _, rank := range ranks {
 		if s.timer.chargeTime((1 + len(plan.words.words)) * probeNanoseconds) {
 			break
 		}
-		matchedCount, penaltySum := plan.words.boundMatch(plan, rank)
-		if matchedCount == 0 || m.Quality(matchedCount, penaltySum, 1) < minQuality {
-			continue
-		}
-		if matchedCount != last.matchedCount || penaltySum != last.penaltySum {
-			last.matchedCount, last.penaltySum, last.lengthClass = matchedCount, penaltySum, m.findLengthClass(matchedCount, penaltySum, minQuality)
-		}
-		if !plan.words.hasLengths || last.lengthClass == anyLength || s.findLengthList(plan, last.lengthClass).containsRank(plan, rank) {
+		if matchedCount, penaltySum := plan.words.boundMatch(plan, rank); s.hasQuality(&filter, rank, matchedCount, penaltySum) {
 			kept = append(kept, rank)
 		}
 	}

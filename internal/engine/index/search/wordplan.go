@@ -18,13 +18,35 @@ type wordPlan struct {
 	words           []wordLists // Of the words that any rank matches, except those that textMatcher.text requires.
 	// sureCount is the number of the other words that every rank of the plan may match.
 	sureCount int
+	// minListedCount is the number of words that a rank needs besides the sure ones.
+	minListedCount int
 	// minPenalty is the lowest sum of penalties of a rank that matches all words.
 	minPenalty  int
 	lengthLists [len(entity.LengthClasses)]*clause // Filled on demand.
+	scan        wordScan
 }
 
 // wordLists holds, for each way in which a word can match, the ranks for which it may do so in this or a better way. An empty clause is nil.
-type wordLists struct{ exact, prefix, all *clause }
+// The lists of all start with those of prefix.
+type wordLists struct {
+	exact, prefix, all *clause
+	index              int // In WordQuery.Words.
+}
+
+// getLists returns the lists that add the ranks with penalty, which is at most one edit.
+func (w *wordLists) getLists(penalty text.Penalty) []segment.List {
+	switch {
+	case penalty == text.PenaltyExact && w.exact != nil:
+		return w.exact.lists
+	case penalty == text.PenaltyPrefix && w.prefix != nil && w.prefix != w.exact:
+		return w.prefix.lists
+	case penalty == text.PenaltyOneEdit && w.prefix == nil:
+		return w.all.lists
+	case penalty == text.PenaltyOneEdit:
+		return w.all.lists[len(w.prefix.lists):]
+	}
+	return nil
+}
 
 // findMinPenalty returns the lowest penalty that the word has for any rank.
 func (w *wordLists) findMinPenalty() text.Penalty {
@@ -42,26 +64,76 @@ func (s *segmentPlanner) planWords(plan *segmentPlan) bool {
 	m, words := &s.words, s.words.plans.allocate()
 	minQuality := s.computeMinQuality(plan.segment.Bound(plan.firstRank) + s.sources.maxBoost)
 	*words = wordPlan{
-		limits: m.findLimits(minQuality, 0), words: words.words[:0],
+		words: words.words[:0], scan: words.scan,
 		isIndexed: plan.segment.FuzzyFields.ContainsAll(m.FuzzyFields), hasLengths: len(plan.segment.FuzzyFields) > 0,
 	}
 	words.listsProveWords = words.isIndexed && !slices.ContainsFunc(m.Words, needsText)
 	plan.words = words
-	spareCount := len(m.Words) - words.limits.minMatches
+	minMatches := m.findMinMatches(minQuality)
+	if !s.findExactLists(plan, minMatches) || !s.findInexactLists(plan, minQuality) {
+		return false
+	}
+	if !s.areListsExact(words) {
+		plan.pending |= checkText
+	}
+	words.minListedCount = minMatches - words.sureCount
+	return !s.timer.hasExpired && s.planLengths(plan, minQuality) && s.addWordClauses(plan)
+}
+
+// findExactLists fills words, sureCount and minPenalty as far as whole words tell. It reports whether a rank may have minMatches words.
+func (s *segmentPlanner) findExactLists(plan *segmentPlan, minMatches int) bool {
+	m, words := &s.words, plan.words
+	spareCount := len(m.Words) - minMatches
 	for index := 0; index < len(m.Words) && spareCount >= 0; index++ {
-		if word := &m.Words[index]; m.RequiresExactly(word) || (word.IsFuzzy() && !words.isIndexed) {
+		word, lists := &m.Words[index], wordLists{index: index}
+		if m.RequiresExactly(word) || (word.IsFuzzy() && !words.isIndexed) {
 			words.sureCount++
-		} else if lists := s.findWordLists(plan, index); lists.all != nil {
+			continue
+		}
+		if list, isFound := s.findRarestList(plan, word.Terms); isFound {
+			lists.exact = s.newClause(false)
+			lists.exact.lists = append(lists.exact.lists, list)
+		} else if !word.IsFuzzy() {
+			spareCount--
+			continue
+		}
+		words.words, words.minPenalty = append(words.words, lists), words.minPenalty+int(lists.estimateMinPenalty(word))
+	}
+	return spareCount >= 0
+}
+
+// estimateMinPenalty is findMinPenalty while only exact is known. It is never higher.
+func (w *wordLists) estimateMinPenalty(word *text.Word) text.Penalty {
+	if w.exact == nil && word.IsPrefix {
+		return text.PenaltyPrefix
+	}
+	return w.findMinPenalty()
+}
+
+// findInexactLists completes words, minPenalty and limits. It reports whether a rank may have enough words for minQuality.
+func (s *segmentPlanner) findInexactLists(plan *segmentPlan, minQuality float64) bool {
+	m, words := &s.words, plan.words
+	words.limits = m.findLimits(minQuality, words.minPenalty)
+	if !words.mayHaveQuality(m, minQuality) {
+		return false
+	}
+	unread, spareCount := words.words, words.sureCount+len(words.words)-words.limits.minMatches
+	words.words, words.minPenalty = unread[:0], 0
+	for index := 0; index < len(unread) && spareCount >= 0; index++ {
+		lists := unread[index]
+		s.uniteWordLists(plan, &lists, lists.estimateMinPenalty(&m.Words[lists.index])+words.limits.maxExtraPenalty)
+		if lists.all != nil {
 			words.words, words.minPenalty = append(words.words, lists), words.minPenalty+int(lists.findMinPenalty())
 		} else {
 			spareCount--
 		}
 	}
-	if !s.areListsExact(words) {
-		plan.pending |= checkText
-	}
-	canPlan := spareCount >= 0 && !s.timer.hasExpired
-	return canPlan && s.planLengths(plan, minQuality) && s.addWordClauses(plan, len(words.words)-spareCount)
+	return spareCount >= 0 && words.mayHaveQuality(m, minQuality)
+}
+
+// mayHaveQuality reports whether a rank that has all words of the plan with minPenalty can have minQuality.
+func (w *wordPlan) mayHaveQuality(m *wordMatcher, minQuality float64) bool {
+	return m.Quality(w.sureCount+len(w.words), w.minPenalty, 1) >= minQuality
 }
 
 // areListsExact reports whether the clauses of a plan prove a match, so that the search need not read any text.
@@ -99,13 +171,10 @@ func (s *segmentPlanner) applyExactLists(plan *segmentPlan, rank uint32, row *sc
 	}
 }
 
-// findWordLists leaves out the ways of matching whose penalties exceed the plan's limits.
-func (s *segmentPlanner) findWordLists(plan *segmentPlan, index int) (lists wordLists) {
-	word, maxPenalty := &s.words.Words[index], plan.words.limits.maxPenalty
-	if list, isFound := s.findRarestList(plan, word.Terms); isFound {
-		lists.exact = s.newClause(false)
-		lists.exact.lists = append(lists.exact.lists, list)
-	}
+// uniteWordLists adds the prefixes and typos to lists, unless their penalties exceed maxPenalty.
+func (s *segmentPlanner) uniteWordLists(plan *segmentPlan, lists *wordLists, maxPenalty text.Penalty) {
+	index := lists.index
+	word := &s.words.Words[index]
 	lists.prefix = lists.exact
 	if word.IsPrefix && maxPenalty >= text.PenaltyPrefix {
 		expanded, base := s.expandPrefix(index), lists.exact
@@ -120,11 +189,10 @@ func (s *segmentPlanner) findWordLists(plan *segmentPlan, index int) (lists word
 	}
 	for _, added := range [...]*clause{lists.exact, lists.prefix, lists.all} {
 		if added != nil {
-			added.firstWord = int(plan.firstRank / 64)
+			added.firstWord, added.isOfWords = int(plan.firstRank/64), true
 			added.finish(int(plan.rankCount))
 		}
 	}
-	return lists
 }
 
 // findRarestList returns the shortest list of terms, or false if the segment lacks one of them.
@@ -179,9 +247,6 @@ func (s *segmentPlanner) planLengths(plan *segmentPlan, minQuality float64) bool
 	if words.limits.minMatches < len(m.Words) {
 		return true
 	}
-	if m.Quality(len(m.Words), words.minPenalty, 1) < minQuality {
-		return false
-	}
 	words.limits = m.findLimits(minQuality, words.minPenalty)
 	if !words.hasLengths || words.limits.lengthClass == anyLength {
 		return true
@@ -201,9 +266,9 @@ func (s *segmentPlanner) findLengthList(plan *segmentPlan, class int) *clause {
 	return *known
 }
 
-// addWordClauses requires minCount of the plan's words, and reports whether anything can still match.
-func (s *segmentPlanner) addWordClauses(plan *segmentPlan, minCount int) bool {
-	words := plan.words.words
+// addWordClauses requires minListedCount of the plan's words, and reports whether anything can still match.
+func (s *segmentPlanner) addWordClauses(plan *segmentPlan) bool {
+	words, minCount := plan.words.words, plan.words.minListedCount
 	switch {
 	case minCount <= 0:
 		return true
@@ -214,6 +279,6 @@ func (s *segmentPlanner) addWordClauses(plan *segmentPlan, minCount int) bool {
 	for _, lists := range words {
 		quorum.members = append(quorum.members, lists.all)
 	}
-	quorum.minMembers, quorum.counts = minCount, &s.words.quorumScratch
+	quorum.minMembers, quorum.counts, quorum.isOfWords = minCount, &s.words.quorumScratch, true
 	return plan.addClause(quorum)
 }

@@ -45,6 +45,10 @@ type wordMatcher struct {
 	replanTrigger      geometricTrigger
 	plans              pool[wordPlan]
 	quorumScratch      []uint64
+	candidates         candidateTable
+	listReader         listReader
+	// The records that matchesWords has tested in this search, and the estimated cost of their texts.
+	testedCount, testedNanoseconds int
 }
 
 // expansion holds the dictionary keys of the other spellings that a word matches in the view of the search.
@@ -80,7 +84,7 @@ func (s *textMatcher) prepareText() {
 		s.analyzer.ParseQuery(s.store.Secret, &s.text, s.plan.Text)
 		return
 	}
-	m.TextMatch = planned
+	m.TextMatch, m.testedCount, m.testedNanoseconds = planned, 0, 0
 	m.ListRequiredTerms(&s.text)
 	m.hasOnlyFuzzyFields = !slices.ContainsFunc(s.layout.Fields, func(field entity.Field) bool {
 		return field.Type == schema.TypeText && !m.FuzzyFields.Contains(field.ID)
@@ -103,6 +107,7 @@ func (s *textMatcher) prepareText() {
 func (s *textMatcher) matchesWords(record entity.Record, inexactWordCount int) bool {
 	m := &s.words
 	m.match.Reset(&m.WordQuery)
+	m.testedCount++
 	for field, body := range s.layout.ListTextFields(record) {
 		if m.FuzzyFields.Contains(field) {
 			s.matchField(body, true)
@@ -120,12 +125,20 @@ func (s *textMatcher) matchesWords(record entity.Record, inexactWordCount int) b
 
 func (s *textMatcher) matchField(body []byte, isFuzzy bool) {
 	m := &s.words
-	s.timer.chargeTime(len(m.Words)*lookupNanoseconds + len(body)*matchByteNanoseconds)
+	nanoseconds := len(m.Words)*lookupNanoseconds + len(body)*matchByteNanoseconds
+	m.testedNanoseconds += nanoseconds
+	s.timer.chargeTime(nanoseconds)
 	analyzer := s.acquireAnalyzer(len(body))
 	if !s.timer.hasExpired {
 		analyzer.MatchField(&m.WordQuery, &m.match, body, isFuzzy)
 	}
 	s.releaseAnalyzer(analyzer)
+}
+
+// estimateCandidateTime returns the nanoseconds that reading and testing the texts of one more candidate take.
+func (m *wordMatcher) estimateCandidateTime() int {
+	const typicalTextBytes = 64
+	return memtableCandidateNanoseconds + (m.testedNanoseconds+typicalTextBytes*matchByteNanoseconds)/(m.testedCount+1)
 }
 
 // needsWholeWords reports whether a field that is not fuzzy can change the match or its bonus. The entity has at most maxExactCount of the words exactly.
