@@ -107,6 +107,25 @@ func markNonzeroBytes(word uint64) uint64 {
 	return (word&lowBits + lowBits | word) &^ lowBits
 }
 
+// CharacterSet has a bit for each character of a spelling. The letters a to z have one each.
+type CharacterSet uint32
+
+// NewCharacterSet returns the set of the characters of spelling.
+func NewCharacterSet(spelling []byte) (set CharacterSet) {
+	for _, character := range string(spelling) {
+		set |= 1 << (character % 32)
+	}
+	return set
+}
+
+// MayHaveCharacters reports false only if the word matches no spelling of length characters, which are those of set, with typos.
+// An edit removes at most one character and adds at most one. One that changes the length does only either.
+func (w *Word) MayHaveCharacters(set CharacterSet, length int) bool {
+	growth := length - w.Sketch.Len()
+	removedCount, addedCount := bits.OnesCount32(uint32(w.characters&^set)), bits.OnesCount32(uint32(set&^w.characters))
+	return max(removedCount+max(growth, 0), addedCount+max(-growth, 0)) <= w.MaxEdits
+}
+
 // MayBeTypoTarget reports false only if no word matches spelling with typos.
 func MayBeTypoTarget(spelling []byte) bool {
 	digitCount := 0

@@ -12,7 +12,7 @@ import (
 const (
 	MinPrefixLetters  = 2
 	minOneEditLetters = 4
-	minTwoEditLetters = 8
+	MinTwoEditLetters = 8
 	// maxTypoWords is the number of words, at the start of a query, that can match with typos.
 	maxTypoWords = 10
 )
@@ -33,6 +33,7 @@ type Word struct {
 	IsPrefix    bool
 	MaxEdits    int
 	letterCount int
+	characters  CharacterSet // Of Spelling.
 }
 
 // IsFuzzy reports whether the word also matches other spellings.
@@ -51,7 +52,7 @@ func (w *Word) computeMaxEdits() int {
 		return 0
 	}
 	switch letterCount := countLetters(w.Spelling); {
-	case letterCount >= minTwoEditLetters:
+	case letterCount >= MinTwoEditLetters:
 		return 2
 	case letterCount >= minOneEditLetters:
 		return 1
@@ -163,7 +164,7 @@ func (s *wordSplitter) finishWord(t *tokenizer, end int) {
 	if outlastsTag := s.wordStart < t.tagEnd && countLetters(t.text[t.tagEnd:end]) > 0; outlastsTag { // As in #don't, which no one form spells.
 		word.Spelling = word.Spelling[:0]
 	}
-	word.Sketch = NewSketch(word.Spelling)
+	word.Sketch, word.characters = NewSketch(word.Spelling), NewCharacterSet(word.Spelling)
 	if s.allowsTypos && s.wordCount < maxTypoWords {
 		word.MaxEdits = word.computeMaxEdits()
 	}
