@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/feeddb/feeddb/internal/lab/workload"
 	"github.com/feeddb/feeddb/internal/model/query"
 )
@@ -59,13 +60,17 @@ func BenchmarkTextMatch(b *testing.B) {
 			pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("case", benchmarked.name)))
 			var meter queryMeter
 			var durations []time.Duration
+			answers := xxhash.New() // Two versions that run as many queries must report the same.
 			for random := node.NewRandom(1); b.Loop(); {
 				earlierTime := meter.cpuTime
 				meter.runQuery(node, node.planTypedSearch(benchmarked.draw(&random), benchmarked.weight))
 				durations = append(durations, meter.cpuTime-earlierTime)
+				_, _ = answers.Write(meter.hits.Data) // A hash returns no error.
 			}
 			slices.Sort(durations)
 			meter.report(b, "")
+			b.ReportMetric(float64(answers.Sum64()%1e6), "checksum")
+			b.ReportMetric(float64(durations[len(durations)-1].Microseconds()), "max-µs")
 			b.ReportMetric(float64(durations[len(durations)/2].Microseconds()), "p50-µs")
 			b.ReportMetric(float64(durations[len(durations)*99/100].Microseconds()), "p99-µs")
 		})

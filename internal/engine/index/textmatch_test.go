@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -228,5 +229,34 @@ func TestDrawWithARareTypoReadsFewRows(t *testing.T) {
 		if err := f.index.Search(plan, f.newScope(0), hits); err != nil || hits.Count != expectedCount || hits.Candidates > entityCount/100 {
 			t.Errorf("the draw for %q has %d hits of %d candidates and the error %v, expected %d hits of at most %d", text, hits.Count, hits.Candidates, err, expectedCount, entityCount/100)
 		}
+	}
+}
+
+// Each word here is a union of dozens of sparse lists, and few entities have three, so a search reads many windows.
+func TestRareCombinationsOfTyposEqualBruteForce(t *testing.T) {
+	t.Parallel()
+	const entityCount = 24_000
+	random := rand.New(rand.NewPCG(3, 4))
+	drawWords := func(count int) (words []string) {
+		for range count {
+			words = append(words, "w"+spellNumber(1000+int(9000*math.Pow(random.Float64(), 4))))
+		}
+		return words
+	}
+	f := newCaptionFixture(t, true, entityCount, func(number int) string {
+		return strings.Join(append(drawWords(1+number%4), pick(random, "the", "and", spellNumber(number%40))), " ")
+	})
+	hitCount := 0
+	for range 40 {
+		words := append(drawWords(1+random.IntN(4)), pick(random, "the", "lk", "", ""))
+		random.Shuffle(len(words), func(i, j int) { words[i], words[j] = words[j], words[i] })
+		match := query.TextMatch{Prefix: random.IntN(2) == 0, Typos: true, MinWords: pick(random, 0, 0, 2, 3), Weight: pick[float64](random, 0, 2, 20, 1000)}
+		hits, err := f.compareSearch(f.newFuzzyPlan(strings.Join(words, " "), match), f.newScope(pick(random, 3, 50)))
+		if hitCount += len(hits); err != nil {
+			t.Fatalf("the search for %q with %+v failed: %v", words, match, err)
+		}
+	}
+	if hitCount < 200 {
+		t.Errorf("the searches had %d hits, expected at least 200", hitCount)
 	}
 }
