@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/feeddb/feeddb/internal/lab/workload"
@@ -26,6 +27,9 @@ type Sample struct {
 	last         Hit
 	minBaseScore float64
 	omission     atomic.Pointer[Hit]
+	// The first pass over a range of items sets wordFilter.
+	wordFilter     atomic.Pointer[workload.WordFilter]
+	wordFilterOnce sync.Once
 }
 
 // NewSample copies what CheckOmissions needs from an answer. It returns nil if the viewer's
@@ -86,6 +90,9 @@ func (s *Sample) Err() error {
 // CheckOmissions ranks the partition's items in [from, to) for each sample, and records in the sample an
 // item that its answer should have contained. Calls may run concurrently on the same samples.
 func (h *History) CheckOmissions(samples []*Sample, from, to uint32) {
+	for _, sample := range samples {
+		sample.wordFilterOnce.Do(func() { sample.wordFilter.Store(sample.Query.NewWordFilter()) })
+	}
 	scan := h.newOmissionScan(samples)
 	for index := h.Partition.FindFirst(from); index < to; index += h.Partition.Stride() {
 		scan.checkItem(index)
@@ -201,7 +208,11 @@ func (s *omissionScan) findLowestBoost(sample *Sample, state *itemState, candida
 	case workload.QuerySearch:
 		boost = math.Inf(1)
 		for revision := first; revision <= last; revision++ {
-			bonus, isMatch := sample.Query.ComputeTextBonus(s.getCaption(candidate.Item, revision))
+			caption := s.getCaption(candidate.Item, revision)
+			if !sample.wordFilter.Load().MayMatch(caption) {
+				return 0, false
+			}
+			bonus, isMatch := sample.Query.ComputeTextBonus(caption)
 			if !isMatch {
 				return 0, false
 			}

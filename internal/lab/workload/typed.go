@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"cmp"
+	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +28,45 @@ func (q *Query) ComputeTextBonus(caption *Words) (bonus float64, isMatch bool) {
 		return 0, caption.ContainsAll(&q.Words)
 	}
 	return q.Typed.ComputeBonus(textmatch.Field{Text: string(AppendCaption(nil, q.Language, caption.Values())), IsFuzzy: true})
+}
+
+// WordFilter rejects most captions that a typed search does not match, at a hundredth of the cost of ComputeTextBonus.
+// It takes milliseconds to make, so it suits a pass over all items. A nil filter rejects none.
+type WordFilter struct {
+	matchedWords [WordCount]uint16 // By word of the closed vocabulary: a bit for each distinct word of the search that matches it.
+	minWords     int
+}
+
+// NewWordFilter returns nil unless the query is a typed search in a spaced script.
+func (q *Query) NewWordFilter() *WordFilter {
+	if q.Typed == nil || q.Language >= Chinese {
+		return nil
+	}
+	words := slices.Compact(slices.Sorted(strings.FieldsSeq(q.Typed.Text)))
+	filter := &WordFilter{minWords: min(cmp.Or(q.Typed.MinWords, len(words)), len(words))}
+	for number, spelling := range getVocabulary() {
+		for index, word := range words {
+			if q.Typed.FindPenalty(word, spelling) != textmatch.Unmatched {
+				filter.matchedWords[number] |= 1 << index
+			}
+		}
+	}
+	return filter
+}
+
+// MayMatch reports false only if the search does not match caption.
+func (f *WordFilter) MayMatch(caption *Words) bool {
+	if f == nil {
+		return true
+	}
+	matched := uint16(0)
+	for _, word := range caption.Values() {
+		if word >= WordCount {
+			return true
+		}
+		matched |= f.matchedWords[word]
+	}
+	return bits.OnesCount16(matched) >= f.minWords
 }
 
 // retypeSearch returns search with its words as change leaves them.
