@@ -132,3 +132,20 @@ func TestFoundersOnEmptyDisksCreateNoSecondCluster(t *testing.T) {
 	}
 	c.expectConvergence()
 }
+
+// No voter of another region is running, so no leader and no majority of voters can vouch for the id.
+func TestRestartedRegionAdmitsAnEmptyNodeWithoutALeader(t *testing.T) {
+	c := newTestCluster(t)
+	for _, machine := range []string{"second", "third"} {
+		c.nodes = append(c.nodes, shardmap.Node{ID: shardmap.NodeID("a-" + machine), Region: "a", Machine: machine, Roles: []shardmap.Role{shardmap.RoleStorage}})
+	}
+	c.startAll()
+	c.putUntilAccepted("a-router", "first")
+	c.expectConvergence()
+	c.stopAll()
+	assertion.RequireNoError(t, os.RemoveAll(c.getDirectory("a-third")))
+	for _, id := range []shardmap.NodeID{"a-voter", "a-second", "a-third"} {
+		c.startNode(id)
+	}
+	c.waitUntil("a-third has the schema", func() bool { return c.hasCollection("a-third", "first") })
+}
