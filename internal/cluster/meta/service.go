@@ -50,8 +50,7 @@ type Service struct {
 	installations chan installation
 	surveyed      chan struct{} // Closed after the first survey of cluster ids.
 	// dissenters holds the nodes without this node's cluster id if they were the majority of the last survey, and is nil otherwise.
-	dissenters   atomic.Pointer[[]shardmap.NodeID]
-	hasLoggedTie atomic.Bool
+	dissenters atomic.Pointer[[]shardmap.NodeID]
 
 	ctx        context.Context
 	cancel     context.CancelFunc
