@@ -92,6 +92,41 @@ func TestEmptyNodesAdoptASingleOldDirectoryOnlyAfterTrustDisk(t *testing.T) {
 	c.expectConvergence()
 }
 
+func TestSurveyVerdicts(t *testing.T) {
+	for _, testCase := range []struct {
+		answers                string // One machine for each letter: x has this node's id, y another, - is empty, and r is an empty router.
+		minMachineCount        int
+		isConfirmed, isRefused bool
+	}{
+		{"x", 2, false, false},
+		{"xx", 2, true, false},
+		{"xy", 2, false, false},
+		{"xy", 1, false, false},
+		{"xxy", 2, true, false},
+		{"xyy", 2, false, true},
+		{"xxyyy", 2, false, true},
+		{"x-", 2, false, false},
+		{"x-", 1, true, false},
+		{"xx--", 2, true, false},
+		{"xx---", 2, false, false},
+		{"xxrrr", 2, true, false},
+	} {
+		answers := survey{}
+		for index, letter := range testCase.answers {
+			node := shardmap.Node{Machine: string(rune('0' + index))}
+			if letter != 'r' {
+				node.Roles = []shardmap.Role{shardmap.RoleStorage}
+			}
+			for range 2 { // Two nodes of one machine count once.
+				answers.addAnswer(node, strings.Trim(string(letter), "-r"))
+			}
+		}
+		if isConfirmed, err := answers.evaluate("x", testCase.minMachineCount, 2); isConfirmed != testCase.isConfirmed || (err != nil) != testCase.isRefused {
+			t.Errorf("evaluate = %v, %v, expected %+v", isConfirmed, err, testCase)
+		}
+	}
+}
+
 func TestNewClusterRefusesTwoOldDirectoriesThatStartFirst(t *testing.T) {
 	c := startTestCluster(t)
 	c.waitUntil("all nodes have the schema", func() bool { return c.countHolders("first") == len(c.nodes) })

@@ -50,7 +50,8 @@ type Service struct {
 	installations chan installation
 	surveyed      chan struct{} // Closed after the first survey of cluster ids.
 	// dissenters holds the nodes without this node's cluster id if they were the majority of the last survey, and is nil otherwise.
-	dissenters atomic.Pointer[[]shardmap.NodeID]
+	dissenters   atomic.Pointer[[]shardmap.NodeID]
+	hasLoggedTie atomic.Bool
 
 	ctx        context.Context
 	cancel     context.CancelFunc
