@@ -44,6 +44,11 @@ and cannot itself bring the entity to the limit. On a local cluster, with an ent
 | 1,500,000 elements, 33 MB | One request each | 1 of 3 |
 
 Six trials prove little; the argument is the order of admission and measurement. `TestPartsOfARowShareARequestIfTheyFit` checks the requests.
-It did not remove the cause. A larger row still needs several requests, and admission reads the size for each op, so the measurement that another
-writer has started can end inside a batch. Sending a large row's requests together would only shorten the race, and would give up the clean refusal by its first part.
+Admission read the size for each op, so the measurement that another writer had started could still end inside that request. Consecutive ops of an entity now share one reading
+(`TestMeasurementDuringAWriteAffectsOnlyTheNextWrite`), so the limit refuses such a row whole or not at all.
+
+A larger row still needs several requests. Sending a large row's requests together would only shorten the race, and would give up the clean refusal by its first part.
 What is left needs the reservation above, which is a change of the write protocol.
+
+A reservation without a new message was considered, and not built: admit adds whose `op_id` precedes the measurement that found the sets full, and let the import draw all ids of a row first.
+Every lagging consumer would then pass the limit too, so a second limit would be needed, and a row can meet that one in the same way.

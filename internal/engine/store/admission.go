@@ -65,6 +65,9 @@ type Assessment struct {
 	op       operation.Op
 	reserved []crdt.SeededHash // One element for each reference to a reservation.
 	sampled  []entityReference // Their sets are measured after the write.
+	// lastEntity is that of the previous op, and lastSetSize what was read for it.
+	lastEntity  crdt.SeededHash
+	lastSetSize setSize
 }
 
 // reservations holds the register sizes that entities will have once their admitted ops are applied,
@@ -157,7 +160,7 @@ func (a *Assessment) assessOp(assessor *assessor, payload []byte) (impact Impact
 	}
 	entity := crdt.ComputeSeededHash(target.key)
 	// A remove is stored until it is reclaimed, so removes have a limit too.
-	size := assessor.setSizes.getSizes(entity)
+	size := a.readSetSize(assessor.setSizes, entity)
 	if size.storedBytes < maxStoredSetBytes && len(payload) <= maxSmallOpBytes && onlySetsWeights(&a.op) {
 		if adds && size.countedBytes > 0 {
 			a.sampled = append(a.sampled, target)
@@ -175,6 +178,15 @@ func (a *Assessment) assessOp(assessor *assessor, payload []byte) (impact Impact
 		impact.ExceedsLimit = !a.reserveRegisters(&assessor.reservations, entity, sizes[:len(target.Fields)], isLarge || addedBytes < -maxSmallOpBytes)
 	}
 	return impact
+}
+
+// readSetSize gives consecutive ops of an entity one size, so that a measurement which ends meanwhile refuses all or none of them.
+// An import sends the parts of a row that way.
+func (a *Assessment) readSetSize(sizes *setSizes, entity crdt.SeededHash) setSize {
+	if entity != a.lastEntity {
+		a.lastEntity, a.lastSetSize = entity, sizes.getSizes(entity)
+	}
+	return a.lastSetSize
 }
 
 // onlySetsWeights reports whether every add of op is a set of a weights field.

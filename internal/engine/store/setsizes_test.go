@@ -33,3 +33,20 @@ func TestRepeatedAddsDoNotCountTowardTheSetLimit(t *testing.T) {
 		t.Errorf("impact = %+v at maxStoredSetBytes, expected only ExceedsStoredSize", impact)
 	}
 }
+
+func TestMeasurementDuringAWriteAffectsOnlyTheNextWrite(t *testing.T) {
+	h := newHarness(t, 1, Options{})
+	add := newOp(0, operation.Change{Kind: operation.KindAdd, Field: crdttest.FieldFollows, Bytes: []byte("a")}).AppendTo(nil)
+	var assessment Assessment
+	h.store.AssessOps(&assessment, [][]byte{add}, true)
+	entity := crdt.ComputeSeededHash(crdt.AppendKey(nil, 0, crdttest.FormatID(0)))
+	h.store.setSizes.recordSize(entity, setSize{storedBytes: api.MaxEntitySetBytes, countedBytes: api.MaxEntitySetBytes})
+	if first, second := assessment.Impacts[0], assessment.assessOp(&h.store.assessor, add); first.ExceedsLimit || second.ExceedsLimit {
+		t.Errorf("impacts = %+v and %+v, expected both ops within the limit", first, second)
+	}
+	h.store.ReleaseAssessment(&assessment)
+	if h.store.AssessOps(&assessment, [][]byte{add}, true); !assessment.Impacts[0].ExceedsLimit {
+		t.Errorf("impact in the next write = %+v, expected ExceedsLimit", assessment.Impacts[0])
+	}
+	h.store.ReleaseAssessment(&assessment)
+}
