@@ -35,4 +35,22 @@ The time at which the id is drawn does not matter here. An empty node that meets
 Only further machines, or an operator, can tell the two apart, and the survey is the code that asks them.
 An explicit command that creates the cluster would replace it, but every existing deployment script and configuration would need that step.
 
-So two known issues stay: [a restarted node beside an empty partner](bugs/restarted-node-refuses-empty-partner.md), and [two old directories that start first](bugs/foreign-data-directory.md). Removing either widens the other.
+## The voters as the only authority failed too
+
+The second attempt gave the decision to those who create the cluster. A starting node asks only the voters, exits if one of them has confirmed another id, and counts no other machine.
+The commit "Try the voters as the only authority on the cluster id" has it, in 121 lines instead of 262. Both variants ran against the package's tests, less the table of the survey's verdicts:
+
+| An id is decided by | Tests that fail | What is lost |
+|---|---|---|
+| A leader | 7 | A restarted voter is fenced until it has the others' records, and an empty voter is refused until there is a leader. So a restart of all nodes with one empty voter never ends. While a voter is down, foreign routers keep running. Also the next row's cases |
+| A leader, or a majority of voters with that id | 2 | A cluster whose voters have all lost their disks no longer recovers from the other nodes' copies. A region that restarts in a split admits no node on an empty disk, although two of its machines have the data |
+
+The second case had no test, and now has `TestRestartedRegionAdmitsAnEmptyNodeWithoutALeader`.
+
+The wrong guess was that the id needs deciding. It is decided once already. What a starting node lacks is proof that its directory belongs to the cluster that runs now,
+and no record on that directory can give it. An authority can, but only while it is reachable, and the product promises restarts without one. In both remaining cases the only witnesses are storage
+machines, and asking them is the survey. The variant with a majority also kept the deployment id, the undisputed id for routers and the exception for clusters without collections, and removed neither known issue.
+
+## What stays
+
+Two known issues stay: [a restarted node beside an empty partner](bugs/restarted-node-refuses-empty-partner.md), and [two old directories that start first](bugs/foreign-data-directory.md). Removing either widens the other.
