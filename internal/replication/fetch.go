@@ -214,7 +214,7 @@ func (f *fetcher) addToFetch(source *link, stream *streamState, pipeline Pipelin
 	}
 	if fetch := peer.fetches[kind]; fetch.Body == nil {
 		fetch.streams, stream.isFetching = append(fetch.streams, stream), true
-		fetch.ordersSets = fetch.ordersSets || stream.replica.ordersSets(f.now)
+		fetch.ordersSets = fetch.ordersSets || f.sequencer.ordersSets(stream.replica)
 		fetch.intervals = interval{source.getKey(), stream.origin, stream.appended, stream.remotes[source.index].committed}.appendTo(fetch.intervals)
 	}
 }

@@ -161,6 +161,7 @@ func (m *Machine) Tick(now time.Duration) {
 		replica.advanceSeals(m.now)
 		if replica.isFull() {
 			replica.markOverdue()
+			m.sequencer.recordBacklog(replica)
 			m.prover.advanceServing(replica)
 			m.failoverMonitor.advanceFailover(replica)
 			m.snapshotter.advanceSnapshot(replica)

@@ -16,7 +16,7 @@ const (
 	maxFetchScale  = 4
 )
 
-// typicalEntrySize, in bytes, only sizes buffers.
+// typicalEntrySize, in bytes, sizes buffers and estimates the size of a backlog.
 const typicalEntrySize = 64
 
 // ReadPlan selects ranges of streams from the log's records. It shares no state with the Machine.

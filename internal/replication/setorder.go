@@ -3,13 +3,13 @@ package replication
 import (
 	"iter"
 	"slices"
-	"time"
 
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
 )
 
-// maxOrderedLag is the age of the freshness proof up to which a replica holds sets.
+// A replica holds sets while its freshness proof is at most maxOrderedLag old. With an older one, it holds them
+// while it has been catching up for at most that time, and one fetch can return about all entries that it lacks.
 const maxOrderedLag = 2 * StaleAfter
 
 // sequencer appends the entries of other origins: each stream without a gap, and each counter set after its increments.
@@ -21,7 +21,8 @@ const maxOrderedLag = 2 * StaleAfter
 // Those positions include later entries, which may follow a held set themselves. But a set subtracts only entries with
 // a lower timestamp, so it need not wait for a stream that is held at a later one. The earliest set thus always advances.
 //
-// A held stream confirms no write. So a replica that has been stale for a while, and may have a long backlog, holds nothing.
+// A held stream confirms no write, and streams that wait for each other advance by one set at a time, with a further
+// fetch whenever the reorder buffer is full. So a replica that merges a long backlog holds nothing.
 type sequencer struct {
 	*nodeState
 	relayer *relayer
@@ -41,9 +42,33 @@ type heldSet struct {
 	coveredThrough uint64
 }
 
-func (r *replica) ordersSets(now time.Duration) bool {
-	hasRecentProof := r.currentAsOf > 0 && now-r.currentAsOf <= maxOrderedLag
-	return r.isFull() && hasRecentProof && r.canAppend()
+func (q *sequencer) ordersSets(replica *replica) bool {
+	if !replica.isFull() || !replica.canAppend() {
+		return false
+	}
+	hasRecentProof := replica.currentAsOf > 0 && q.now-replica.currentAsOf <= maxOrderedLag
+	return hasRecentProof || q.hasShortBacklog(replica)
+}
+
+func (q *sequencer) hasShortBacklog(replica *replica) bool {
+	if replica.behindSince != 0 && q.now-replica.behindSince > maxOrderedLag {
+		return false
+	}
+	var missingCount uint64
+	for _, stream := range replica.streams {
+		missingCount += max(stream.getHighestRemote(), stream.appended) - stream.appended
+	}
+	return missingCount <= uint64(q.options.FetchSize/typicalEntrySize)
+}
+
+// recordBacklog maintains replica.behindSince at each tick. Entries that only a silent member has are no backlog.
+func (q *sequencer) recordBacklog(replica *replica) {
+	isBehind := func(stream *streamState) bool { return stream.appended < stream.overdue && q.isSupplied(stream) }
+	if !slices.ContainsFunc(replica.streams, isBehind) {
+		replica.behindSince = 0
+	} else if replica.behindSince == 0 {
+		replica.behindSince = q.now
+	}
 }
 
 // getPreceding returns the position up to which the entries are applied before any that is appended to pipelineID now.
@@ -57,7 +82,7 @@ func (s *streamState) getPreceding(pipelineID Pipeline) uint64 {
 // tryAppendOrdered is tryAppendRun, but stops before a counter set whose prerequisites are missing.
 func (q *sequencer) tryAppendOrdered(stream *streamState, run *Run, pipelineID Pipeline) bool {
 	isUnchecked := run.lastSequence() > max(stream.appended, stream.releasedThrough) && !run.hasNoCounterSet
-	if !isUnchecked || !stream.canBeExtendedBy(run, pipelineID) || !stream.replica.ordersSets(q.now) {
+	if !isUnchecked || !stream.canBeExtendedBy(run, pipelineID) || !q.ordersSets(stream.replica) {
 		return q.tryAppendRun(stream, run, pipelineID)
 	}
 	if stream.heldSet != nil {
@@ -69,14 +94,18 @@ func (q *sequencer) tryAppendOrdered(stream *streamState, run *Run, pipelineID P
 	return q.tryAppendUntilHeldSet(stream, run, pipelineID)
 }
 
-// mayHaveCounterSet spares a live run the allocations of listCounterSets.
+// mayHaveCounterSet spares a run the allocations and the decoding of listCounterSets. It searches the whole of a pack.
 func (r Run) mayHaveCounterSet() bool {
-	for !r.isPacked && r.count > 0 {
+	if r.isPacked {
+		selected := r.Pack()
+		return selected.HasCounterSet()
+	}
+	for r.count > 0 {
 		if operation.SetsCounter(r.Pop().Payload) {
 			return true
 		}
 	}
-	return r.isPacked
+	return false
 }
 
 func (q *sequencer) tryAppendUntilHeldSet(stream *streamState, run *Run, pipelineID Pipeline) bool {
@@ -133,7 +162,7 @@ func (q *sequencer) isSupplied(stream *streamState) bool {
 // advanceHeldSet removes the targets that the stream's held set has reached, and reports whether it may be appended.
 func (q *sequencer) advanceHeldSet(stream *streamState) bool {
 	set := stream.heldSet
-	if !stream.replica.ordersSets(q.now) {
+	if !q.ordersSets(stream.replica) {
 		return true
 	}
 	if !set.hasTargets {
@@ -184,11 +213,7 @@ func (r *Run) listCounterSets(after uint64) iter.Seq[heldSet] {
 // InspectRuns saves FinishFetch the search for counter sets in runs that have none. It is optional, and does not use the Machine.
 func (f *Fetch) InspectRuns(runs []Run) {
 	for index := 0; f.ordersSets && index < len(runs); index++ {
-		runs[index].hasNoCounterSet = true
-		for range runs[index].listCounterSets(0) {
-			runs[index].hasNoCounterSet = false
-			break
-		}
+		runs[index].hasNoCounterSet = !runs[index].mayHaveCounterSet()
 	}
 }
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -14,22 +15,31 @@ import (
 )
 
 func TestCounterSetFollowsTheBacklogOfAnOutage(t *testing.T) {
-	assertion.RequireNoError(t, resetCounterAfterOutage(t, 4*time.Second))
+	for _, outage := range []time.Duration{4 * time.Second, 12 * time.Second, 5 * time.Minute} {
+		if err := resetCounterAfterOutage(t, outage, 1); err != nil {
+			t.Errorf("outage of %v: %v", outage, err)
+		}
+	}
 }
 
+// A fetch returns 200 bytes here, so 100 entries are a long backlog.
 func TestKnownIssueCounterSetPrecedesALongBacklog(t *testing.T) {
-	assertion.ExpectFailure(t, resetCounterAfterOutage(t, 12*time.Second))
+	assertion.ExpectFailure(t, resetCounterAfterOutage(t, 12*time.Second, 100))
 }
 
-// resetCounterAfterOutage returns an error if a replica that has missed an increment reads below 0 after a set that cancels it.
-func resetCounterAfterOutage(t *testing.T, outage time.Duration) (violation error) {
+// resetCounterAfterOutage returns an error if a replica that has missed incrementCount increments reads below 0 after a set that cancels them.
+func resetCounterAfterOutage(t *testing.T, outage time.Duration, incrementCount int) (violation error) {
 	_, err := runWorld(1, nil, func(w *world) {
 		origin, _, _, _ := w.startOneShard(time.Hour)
 		observer, target := w.findNode("b0"), w.history.entities[0]
 		w.runUntil(settlingTime)
 		healedAt := w.now + outage
 		w.block(outage, func(from, to endpoint) bool { return from == observer.endpoint || to == observer.endpoint })
-		w.submitAndRequireAcknowledgement(w.findNode("c0"), 0, w.createOp(target, 0))
+		increments := make([]*op, incrementCount)
+		for index := range increments {
+			increments[index] = w.createOp(target, 0)
+		}
+		w.submitAndRequireAcknowledgement(w.findNode("c0"), 0, increments...)
 		w.runUntil(healedAt)
 		isObserverReachable := func(peer storageapi.PeerStatus) bool { return peer.Node == string(observer.ID) && peer.Reachable }
 		for w.now < healedAt+promisedLag && !slices.ContainsFunc(origin.process.machine.Status().Peers, isObserverReachable) {
@@ -46,10 +56,17 @@ func resetCounterAfterOutage(t *testing.T, outage time.Duration) (violation erro
 	return violation
 }
 
-// runCounterSets sends positive increments and sets to 0 through all regions, while messages are lost and links are cut for up to 4 s.
-// No replica that is not stale may then read below 0.
-func (w *world) runCounterSets(t *testing.T) {
-	w.scenario = scenario{shardCount: 1, retryWindow: time.Hour, segmentSize: 20000, fetchSize: drawFrom(w, 2000, 1<<20)}
+// counterSetRun holds the parameters of runCounterSets.
+type counterSetRun struct {
+	fetchSizes          []int
+	duration, maxOutage time.Duration
+	// maxCheckedLag is the staleness up to which a replica may not read below 0.
+	maxCheckedLag time.Duration
+}
+
+// runCounterSets sends positive increments and sets to 0 through all regions, while messages are lost and links are cut.
+func (w *world) runCounterSets(t *testing.T, run counterSetRun) {
+	w.scenario = scenario{shardCount: 1, retryWindow: time.Hour, segmentSize: 20000, fetchSize: drawFrom(w, run.fetchSizes...)}
 	replicas, layout := []*node{w.addNode(0, 0), w.addNode(1, 0), w.addNode(2, 0)}, &shardmap.Map{Epoch: 1, Shards: make([]shardmap.Replicas, 1)}
 	for _, replica := range replicas {
 		layout.Nodes = append(layout.Nodes, shardmap.Node{ID: replica.ID})
@@ -60,9 +77,9 @@ func (w *world) runCounterSets(t *testing.T) {
 	w.runUntil(settlingTime)
 	w.network.faultRate = drawFrom(w, 0, 0.01, 0.05)
 	setRate := drawFrom(w, 0.002, 0.02)
-	for end, healedAt := w.now+10*time.Second, w.now; w.now < end; w.runUntil(w.now + time.Millisecond) {
+	for end, healedAt := w.now+run.duration, w.now; w.now < end; w.runUntil(w.now + time.Millisecond) {
 		if w.now > healedAt && w.drawBool(0.001) {
-			cut, other, outage := drawFrom(w, replicas...).endpoint, drawFrom(w, replicas...).endpoint, w.drawDuration(4*time.Second)
+			cut, other, outage := drawFrom(w, replicas...).endpoint, drawFrom(w, replicas...).endpoint, w.drawDuration(run.maxOutage)
 			w.block(outage, func(from, to endpoint) bool {
 				return to == cut && (from == other || other == cut) || from == cut && other == cut
 			})
@@ -74,8 +91,8 @@ func (w *world) runCounterSets(t *testing.T) {
 			origin.submitCounterReset(t, w.createOp(target, 0))
 		}
 		for _, replica := range replicas {
-			isStale := replica.process.freshness.Evaluate(replica.process.getUptime()).MaxLag > replication.StaleAfter
-			if total := replica.getTotal(target); total < 0 && !isStale {
+			isChecked := replica.process.freshness.Evaluate(replica.process.getUptime()).MaxLag <= run.maxCheckedLag
+			if total := replica.getTotal(target); total < 0 && isChecked {
 				w.failf("counter", "total = %d on %s, expected at least 0", total, replica.ID)
 			}
 		}
@@ -90,9 +107,17 @@ func (w *world) runCounterSets(t *testing.T) {
 }
 
 func TestCounterSetsFollowTheirIncrementsUnderFaults(t *testing.T) {
+	runCounterSetSeeds(t, *seedCount/10, counterSetRun{[]int{2000, 1 << 20}, 10 * time.Second, 4 * time.Second, replication.StaleAfter})
+}
+
+func TestCounterSetsFollowTheirIncrementsOnStaleReplicas(t *testing.T) {
+	runCounterSetSeeds(t, *seedCount/50, counterSetRun{[]int{1 << 20}, 30 * time.Second, 25 * time.Second, math.MaxInt64})
+}
+
+func runCounterSetSeeds(t *testing.T, count uint64, run counterSetRun) {
 	failureCount := 0
-	for seed := *firstSeed; seed < *firstSeed+*seedCount/10 && failureCount < *maxFailures; seed++ {
-		if _, err := runWorld(seed, nil, func(w *world) { w.runCounterSets(t) }); err != nil {
+	for seed := *firstSeed; seed < *firstSeed+count && failureCount < *maxFailures; seed++ {
+		if _, err := runWorld(seed, nil, func(w *world) { w.runCounterSets(t, run) }); err != nil {
 			t.Error(err)
 			failureCount++
 		}
@@ -105,4 +130,12 @@ func TestCounterSetWithoutAHoldIsCaught(t *testing.T) {
 	}
 	bug := mutation.NewBug("apply a counter set before its increments", "replication/setorder.go", "set.hasTargets && len(set.targets) == 0", "true")
 	bug.ExpectSimulationFailure(t, "./internal/lab/simulation", "TestCounterSetsFollowTheirIncrementsUnderFaults", 300, `seed \d+ at \S+ counter violated`)
+}
+
+func TestCounterSetWithoutAHoldOnAStaleReplicaIsCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("compiles the simulation")
+	}
+	bug := mutation.NewBug("hold no set without a recent proof", "replication/setorder.go", "hasRecentProof || q.hasShortBacklog(replica)", "hasRecentProof")
+	bug.ExpectSimulationFailure(t, "./internal/lab/simulation", "TestCounterSetsFollowTheirIncrementsOnStaleReplicas", 300, `seed \d+ at \S+ counter violated`)
 }

@@ -109,6 +109,16 @@ func (p *Pack) EntriesOf(collections schema.CollectionSet) iter.Seq2[stream.Entr
 	}
 }
 
+// HasCounterSet reports whether an op of the whole pack, selected or not, sets a counter. It reads no rows.
+func (p *Pack) HasCounterSet() bool {
+	for cursor := p.newTemplateCursor(); cursor.next(); {
+		if operation.SetsCounter(cursor.body) {
+			return true
+		}
+	}
+	return false
+}
+
 // template is an op without its identity.
 type template struct {
 	collection  schema.CollectionID

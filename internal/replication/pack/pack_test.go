@@ -53,6 +53,25 @@ func TestCompactedPartsHoldTheOriginalEntries(t *testing.T) {
 	}
 }
 
+func TestPackFindsItsCounterSets(t *testing.T) {
+	counts := map[bool]int{}
+	for seed := range uint64(50) {
+		for _, entries := range packtest.SplitStreams(crdttest.NewGenerator(seed, 2, 5).DrawEntries(40)) {
+			built := packtest.BuildPack(t, entries)
+			expected := slices.ContainsFunc(entries, func(entry stream.Entry) bool {
+				var op operation.Op
+				return op.Decode(entry.Payload) == nil && op.HasChange(operation.KindSetCounter)
+			})
+			if counts[expected]++; built.HasCounterSet() != expected {
+				t.Fatalf("seed %d: HasCounterSet = %t, expected %t", seed, !expected, expected)
+			}
+		}
+	}
+	if len(counts) != 2 {
+		t.Errorf("pack counts = %v, expected packs with and without a set", counts)
+	}
+}
+
 // describeState returns the whole encoding of state, except hidden versions: which of those
 // that can no longer win are dropped depends on the order of the merge.
 func describeState(t *testing.T, state *crdt.State) string {
