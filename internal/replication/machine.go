@@ -161,7 +161,6 @@ func (m *Machine) Tick(now time.Duration) {
 		replica.advanceSeals(m.now)
 		if replica.isFull() {
 			replica.markOverdue()
-			m.sequencer.recordBacklog(replica)
 			m.prover.advanceServing(replica)
 			m.failoverMonitor.advanceFailover(replica)
 			m.snapshotter.advanceSnapshot(replica)
@@ -177,6 +176,7 @@ func (m *Machine) Tick(now time.Duration) {
 	m.failoverMonitor.reportLogSpeed()
 	m.writer.expireWrites()
 	m.sequencer.reorderBuffer.expire(now)
+	m.sequencer.measureBacklog()
 	m.relayer.trimRelayableRuns()
 	m.scheduleFetchPlan()
 	m.prover.publishFreshness()

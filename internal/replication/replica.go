@@ -53,7 +53,6 @@ type replica struct {
 	replicaProof
 	required    requiredProof
 	installedAt time.Duration // The end of the last installation of a snapshot into an active replica, or 0.
-	behindSince time.Duration // Since then a connected member has had overdue entries at every tick. 0 if none had at the last.
 
 	reclaim reclaimState
 	// The highest horizons that were loaded or installed, and that a member has reported, in Unix milliseconds.

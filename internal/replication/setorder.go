@@ -3,13 +3,13 @@ package replication
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/model/hlc"
 	"github.com/feeddb/feeddb/internal/model/operation"
 )
 
-// A replica holds sets while its freshness proof is at most maxOrderedLag old. With an older one, it holds them
-// while it has been catching up for at most that time, and one fetch can return about all entries that it lacks.
+// maxOrderedLag is how long a replica holds sets after its last freshness proof, or after its node began to catch up.
 const maxOrderedLag = 2 * StaleAfter
 
 // sequencer appends the entries of other origins: each stream without a gap, and each counter set after its increments.
@@ -22,13 +22,16 @@ const maxOrderedLag = 2 * StaleAfter
 // a lower timestamp, so it need not wait for a stream that is held at a later one. The earliest set thus always advances.
 //
 // A held stream confirms no write, and streams that wait for each other advance by one set at a time, with a further
-// fetch whenever the reorder buffer is full. So a replica that merges a long backlog holds nothing.
+// fetch whenever the reorder buffer is full. So a stale replica holds nothing while its node merges a long backlog.
 type sequencer struct {
 	*nodeState
 	relayer *relayer
 
 	reorderBuffer reorderBuffer
 	heldStreams   []*streamState
+
+	behindSince    time.Duration // The first of the consecutive ticks, up to the last, at which entries were overdue, or 0.
+	hasLongBacklog bool          // At the last tick the missing entries exceeded one fetch, or behindSince was over maxOrderedLag ago.
 }
 
 // heldSet is the entry that follows the appended position of its stream. The entries from there on are in the reorder buffer, or are fetched again.
@@ -47,28 +50,30 @@ func (q *sequencer) ordersSets(replica *replica) bool {
 		return false
 	}
 	hasRecentProof := replica.currentAsOf > 0 && q.now-replica.currentAsOf <= maxOrderedLag
-	return hasRecentProof || q.hasShortBacklog(replica)
+	return hasRecentProof || !q.hasLongBacklog
 }
 
-func (q *sequencer) hasShortBacklog(replica *replica) bool {
-	if replica.behindSince != 0 && q.now-replica.behindSince > maxOrderedLag {
-		return false
+// measureBacklog follows markOverdue at each tick, so it counts an entry before the entry is fetched.
+// Entries that only a silent member has are no backlog. All replicas count together, because they share the reorder buffer.
+func (q *sequencer) measureBacklog() {
+	missingCount, isBehind := uint64(0), false
+	for _, replica := range q.replicas.all {
+		if !replica.isFull() || !replica.canAppend() {
+			continue
+		}
+		for _, stream := range replica.streams {
+			if stream.appended < stream.reported && q.isSupplied(stream) {
+				missingCount, isBehind = missingCount+stream.reported-stream.appended, isBehind || stream.appended < stream.overdue
+			}
+		}
 	}
-	var missingCount uint64
-	for _, stream := range replica.streams {
-		missingCount += max(stream.getHighestRemote(), stream.appended) - stream.appended
+	if !isBehind {
+		q.behindSince = 0
+	} else if q.behindSince == 0 {
+		q.behindSince = q.now
 	}
-	return missingCount <= uint64(q.options.FetchSize/typicalEntrySize)
-}
-
-// recordBacklog maintains replica.behindSince at each tick. Entries that only a silent member has are no backlog.
-func (q *sequencer) recordBacklog(replica *replica) {
-	isBehind := func(stream *streamState) bool { return stream.appended < stream.overdue && q.isSupplied(stream) }
-	if !slices.ContainsFunc(replica.streams, isBehind) {
-		replica.behindSince = 0
-	} else if replica.behindSince == 0 {
-		replica.behindSince = q.now
-	}
+	isProlonged := isBehind && q.now-q.behindSince > maxOrderedLag
+	q.hasLongBacklog = isProlonged || missingCount > uint64(q.options.FetchSize/typicalEntrySize)
 }
 
 // getPreceding returns the position up to which the entries are applied before any that is appended to pipelineID now.

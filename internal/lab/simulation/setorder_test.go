@@ -136,6 +136,6 @@ func TestCounterSetWithoutAHoldOnAStaleReplicaIsCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("compiles the simulation")
 	}
-	bug := mutation.NewBug("hold no set without a recent proof", "replication/setorder.go", "hasRecentProof || q.hasShortBacklog(replica)", "hasRecentProof")
+	bug := mutation.NewBug("hold no set without a recent proof", "replication/setorder.go", "hasRecentProof || !q.hasLongBacklog", "hasRecentProof")
 	bug.ExpectSimulationFailure(t, "./internal/lab/simulation", "TestCounterSetsFollowTheirIncrementsOnStaleReplicas", 300, `seed \d+ at \S+ counter violated`)
 }
