@@ -68,4 +68,4 @@ Each received op that does more than increment is searched for a `set`, and so a
 `TestCounterSetWithoutTokenFollowsConcurrentIncrements`, `TestCounterSetFollowsIncrementsDespiteACutLink` and `TestCounterSetReachesAThirdRegionAfterTheIncrementOfItsToken`.
 `TestCounterSetFollowsTheBacklogOfAnOutage` and the seeded `TestCounterSetsFollowTheirIncrementsUnderFaults` cover the hold. Without it 89 of 300 seeds read below 0, and with it none of 2,000.
 On a local cluster with eight cuts of 3.2 s, 13 of 6,316 complete answers had a negative counter with 0.3.0, and none of 6,896 now (one run each).
-`TestCounterSetsFollowTheirIncrementsOnStaleReplicas` has outages of up to 25 s and checks stale replicas too. `TestKnownIssueCounterSetPrecedesALongBacklog` shows the open part.
+`TestCounterSetsFollowTheirIncrementsOnStaleReplicas` isolates a replica for 12 s, and checks stale replicas too: 7 of 60 seeds fail with the first rule, and none now. `TestKnownIssueCounterSetPrecedesALongBacklog` shows the open part.

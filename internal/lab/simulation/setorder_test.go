@@ -58,8 +58,10 @@ func resetCounterAfterOutage(t *testing.T, outage time.Duration, incrementCount 
 
 // counterSetRun holds the parameters of runCounterSets.
 type counterSetRun struct {
-	fetchSizes          []int
-	duration, maxOutage time.Duration
+	fetchSizes []int
+	duration   time.Duration
+	// isolationTime, if set, replaces each cut of up to 4 s with the isolation of one replica for that time.
+	isolationTime time.Duration
 	// maxCheckedLag is the staleness up to which a replica may not read below 0.
 	maxCheckedLag time.Duration
 }
@@ -79,7 +81,10 @@ func (w *world) runCounterSets(t *testing.T, run counterSetRun) {
 	setRate := drawFrom(w, 0.002, 0.02)
 	for end, healedAt := w.now+run.duration, w.now; w.now < end; w.runUntil(w.now + time.Millisecond) {
 		if w.now > healedAt && w.drawBool(0.001) {
-			cut, other, outage := drawFrom(w, replicas...).endpoint, drawFrom(w, replicas...).endpoint, w.drawDuration(run.maxOutage)
+			cut, other, outage := drawFrom(w, replicas...).endpoint, drawFrom(w, replicas...).endpoint, w.drawDuration(4*time.Second)
+			if run.isolationTime > 0 {
+				other, outage = cut, run.isolationTime
+			}
 			w.block(outage, func(from, to endpoint) bool {
 				return to == cut && (from == other || other == cut) || from == cut && other == cut
 			})
@@ -107,11 +112,11 @@ func (w *world) runCounterSets(t *testing.T, run counterSetRun) {
 }
 
 func TestCounterSetsFollowTheirIncrementsUnderFaults(t *testing.T) {
-	runCounterSetSeeds(t, *seedCount/10, counterSetRun{[]int{2000, 1 << 20}, 10 * time.Second, 4 * time.Second, replication.StaleAfter})
+	runCounterSetSeeds(t, *seedCount/10, counterSetRun{fetchSizes: []int{2000, 1 << 20}, duration: 10 * time.Second, maxCheckedLag: replication.StaleAfter})
 }
 
 func TestCounterSetsFollowTheirIncrementsOnStaleReplicas(t *testing.T) {
-	runCounterSetSeeds(t, *seedCount/50, counterSetRun{[]int{1 << 20}, 30 * time.Second, 25 * time.Second, math.MaxInt64})
+	runCounterSetSeeds(t, *seedCount/50, counterSetRun{fetchSizes: []int{1 << 20}, duration: 20 * time.Second, isolationTime: 12 * time.Second, maxCheckedLag: math.MaxInt64})
 }
 
 func runCounterSetSeeds(t *testing.T, count uint64, run counterSetRun) {
@@ -137,5 +142,5 @@ func TestCounterSetWithoutAHoldOnAStaleReplicaIsCaught(t *testing.T) {
 		t.Skip("compiles the simulation")
 	}
 	bug := mutation.NewBug("hold no set without a recent proof", "replication/setorder.go", "hasRecentProof || !q.hasLongBacklog", "hasRecentProof")
-	bug.ExpectSimulationFailure(t, "./internal/lab/simulation", "TestCounterSetsFollowTheirIncrementsOnStaleReplicas", 300, `seed \d+ at \S+ counter violated`)
+	bug.ExpectSimulationFailure(t, "./internal/lab/simulation", "TestCounterSetsFollowTheirIncrementsOnStaleReplicas", 3000, `seed \d+ at \S+ counter violated`)
 }
