@@ -117,7 +117,7 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 	})
 	if err == nil {
 		outbox.Serve(n.transport, storage)
-		n.viewerCopy.Start(storage.HasRoomForViewerCopy)
+		n.viewerCopy.Start(storage)
 		tiers.Serve(n.transport, storage)
 		n.addCloser(tiers.Close)
 		n.httpServer.AddRoutes(backup.NewService(ctx, storage, n.meta).ListRoutes()...)

@@ -38,6 +38,10 @@ const (
 	// The backlog therefore shrinks at least as fast as it grew, whatever the query load.
 	creditPerLiveEntry = 2
 	maxCredit          = 1 << 18
+
+	// A merge of over largeMergeEntries counts as large until largeMergeEndDelay after its end, which leaves time for the digests.
+	largeMergeEntries  = 8_000_000
+	largeMergeEndDelay = 10 * time.Second
 )
 
 // mergeThrottle sets the share of time for which the merge's workers run, by additive increase and
@@ -53,7 +57,8 @@ type mergeThrottle struct {
 	usualDelayedShare float64
 	credit            int
 	progress          mergeProgress
-	hasMerged         bool // In the current interval.
+	hasMerged         bool      // In the current interval.
+	largeMergeEnd     time.Time // It includes largeMergeEndDelay.
 }
 
 func newMergeThrottle() *mergeThrottle {
@@ -119,6 +124,9 @@ func (t *mergeThrottle) endInterval(deferredCount int, countBacklog func() uint6
 		t.usualDelayedShare += (delayedShare - t.usualDelayedShare) * usualShareWeight
 	}
 	t.progress.advanceInterval(t.hasMerged, countBacklog)
+	if t.hasMerged && t.progress.peakBacklog > largeMergeEntries {
+		t.largeMergeEnd = time.Now().Add(largeMergeEndDelay)
+	}
 	length := t.progress.projectLength()
 	t.extraWorkerCount.Store(int32(t.progress.updateWorkerCount(queryCount > 0) - 1))
 	t.extraDelay.Store(int64(min(max(length/targetIntervals-1, 0), 1) * float64(maxQueryDelay-targetQueryDelay)))
@@ -140,3 +148,12 @@ func (t *mergeThrottle) recordMerge(entryCount int) (isExempt bool) {
 	}
 	return isExempt
 }
+
+func (t *mergeThrottle) isInLargeMerge() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return time.Now().Before(t.largeMergeEnd)
+}
+
+// IsInLargeMerge reports whether the node merges a backlog that takes several seconds, or has just done so.
+func (n *Node) IsInLargeMerge() bool { return n.throttle.isInLargeMerge() }

@@ -2,6 +2,7 @@ package storagenode
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/replication"
@@ -87,4 +88,25 @@ func TestLongerMergesGetMoreWorkersAndThenDelayQueries(t *testing.T) {
 			t.Errorf("%d workers without queries, expected %d", throttle.getWorkerCount(), maxApplyWorkers)
 		}
 	}
+}
+
+func TestMergeIsLargeByItsPeakBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		throttle := newMergeThrottle()
+		for index, step := range []struct {
+			backlog  uint64
+			pause    time.Duration
+			expected bool
+		}{
+			{largeMergeEntries, 0, false}, {largeMergeEntries + 1, 0, true},
+			{1, largeMergeEndDelay - 1, true}, {1, largeMergeEndDelay, false},
+		} {
+			throttle.recordMerge(0)
+			throttle.endInterval(0, func() uint64 { return step.backlog })
+			time.Sleep(step.pause)
+			if actual := throttle.isInLargeMerge(); actual != step.expected {
+				t.Errorf("step %d: isInLargeMerge is %t, expected %t", index, actual, step.expected)
+			}
+		}
+	})
 }

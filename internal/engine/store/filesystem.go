@@ -87,7 +87,7 @@ type tableFile struct {
 
 func (f *tableFile) Write(data []byte) (written int, err error) {
 	throttle := f.store.throttle
-	if f.isCompaction && f.store.isPostponingCompactions() {
+	if f.isCompaction && f.store.isPostponingMaintenance() {
 		throttle = postponedThrottle
 	}
 	for count := 0; written < len(data) && err == nil; written += count {

@@ -11,11 +11,11 @@ const (
 	// A merge is over once no pack has been applied for mergeEndDelay, which leaves time for the digests.
 	mergeEndDelay = 10 * time.Second
 	// maxPostponement keeps a long merge from piling up the tables that each read visits.
-	maxPostponement = 30 * time.Second
+	maxPostponement = time.Minute
 )
 
-// postponement holds back compactions of tables and of large index segments while a backlog is merged from packs. Each kind
-// would take a quarter of its CPU time. Reads need no compaction: packs arrive a few shards at a time,
+// postponement holds back compactions of tables and of large index segments, sweeps, and images of the indexes while a backlog
+// is merged from packs. Each kind would take up to a quarter of its CPU time. Reads need no compaction: packs arrive a few shards at a time,
 // so their checkpoints hardly overlap.
 type postponement struct {
 	mutex      sync.Mutex
@@ -58,6 +58,6 @@ func (a *applier) postponeMaintenance(sources []pack.Pack) {
 	}
 }
 
-func (s *storeState) isPostponingCompactions() bool {
+func (s *storeState) isPostponingMaintenance() bool {
 	return s.postponement.getMergedBytes(time.Now()) > 0 && s.Err() == nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/crdt"
 	"github.com/feeddb/feeddb/internal/engine/identity"
 	"github.com/feeddb/feeddb/internal/model/shard"
@@ -79,6 +80,15 @@ type sweep struct {
 // newSweep requires that the caller holds checkpointMutex.
 func (s *shardState) newSweep() sweep {
 	return sweep{store: s.store, shard: s, saved: s.saved, generation: s.generation, buildsHashedSets: s.needsHashedSets()}
+}
+
+func (r *reclaimer) sweepAfterMerge() error {
+	for r.isPostponingMaintenance() {
+		if !concurrency.Sleep(r.backgroundContext, time.Second) {
+			return nil
+		}
+	}
+	return r.sweepShards()
 }
 
 func (r *reclaimer) sweepShards() error {

@@ -194,7 +194,8 @@ func (x *savedIndexes) maintain() error {
 		}
 	}
 	x.store.checkpointMutex.Unlock()
-	if err != nil || !isDue || int64(time.Since(processStart)) < x.nextSaveAt.Load() {
+	isPostponed := int64(time.Since(processStart)) < x.nextSaveAt.Load() || x.store.isPostponingMaintenance()
+	if err != nil || !isDue || isPostponed {
 		return err
 	}
 	return x.replaceImage()

@@ -189,7 +189,7 @@ func Open(options Options) (*Store, error) {
 	}
 	s.background.Go(func() { s.runOnSignal(s.checkpointSignal, "checkpoint", s.checkpointIfFull) })
 	s.background.Go(func() { s.runOnSignal(s.idleSignal, "checkpoint", s.checkpointIfLarge) })
-	s.background.Go(func() { s.runOnSignal(s.sweepSignal, "sweep", s.sweepShards) })
+	s.background.Go(func() { s.runOnSignal(s.sweepSignal, "sweep", s.sweepAfterMerge) })
 	s.background.Go(s.runErasures)
 	if !options.isSavedByTest {
 		s.background.Go(func() { s.runPeriodically("save indexes", s.savedIndexes.maintain) })

@@ -250,6 +250,9 @@ func (m *Mirror) BeginSnapshot() (id shard.ID, source shardmap.NodeID) {
 	for _, state := range m.assigned {
 		if state.phase == phaseNeedsSnapshot {
 			state.phase = phaseInstalling
+			if home := m.findLink(state.home); home != nil && home.current.Contains(state.id) {
+				return state.id, state.home // It may have become current since the snapshot was required.
+			}
 			return state.id, state.snapshotSource
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/concurrency"
@@ -26,6 +27,7 @@ const maxConcurrentPulls = 256
 type Source struct {
 	readers, viewerCopies *Outbox
 	cache                 *meta.Cache
+	node                  atomic.Pointer[StorageNode] // Nil before Serve.
 }
 
 // NewSource must precede the opening of the node, so that the outboxes learn of each catalog before its store does.
@@ -56,10 +58,13 @@ func (s *Source) Append(entries []stream.Entry) {
 	s.viewerCopies.Append(entries)
 }
 
-// AppendPack is store.Options.BeforeApplyPack.
+// AppendPack is store.Options.BeforeApplyPack. A viewer copy applies entries one by one, which would cost as much as the merge
+// itself, and it serves no stale shard. So it is left out of a large merge, and installs snapshots afterwards.
 func (s *Source) AppendPack(source pack.Pack) {
 	s.readers.AppendPack(source)
-	s.viewerCopies.AppendPack(source)
+	if node := s.node.Load(); node == nil || !(*node).IsInLargeMerge() {
+		s.viewerCopies.AppendPack(source)
+	}
 }
 
 // HastenDelivery is that of both outboxes.
@@ -78,6 +83,7 @@ type StorageNode interface {
 	Lags() iter.Seq2[shard.ID, time.Duration]
 	Store() *store.Store
 	Now() time.Time
+	IsInLargeMerge() bool
 }
 
 // nodeState adapts a StorageNode to SourceState.
@@ -89,6 +95,7 @@ func (n nodeState) CatalogVersion() uint64            { return n.Store().Catalog
 
 // Serve answers the mirrors' pulls.
 func (s *Source) Serve(network *transport.Transport, node StorageNode) {
+	s.node.Store(&node)
 	slots := make(chan struct{}, maxConcurrentPulls)
 	network.Handle(methodPull, func(call *transport.Request) {
 		outbox, due := s.readers, make(chan struct{})

@@ -69,11 +69,17 @@ func NewViewerCopy(options Options, registry prometheus.Registerer) *ViewerCopy 
 	return c
 }
 
-// Start opens the copy in the background. hasRoom reports whether the node can keep a copy that has diskBytes.
-// Only a node that has loaded its own shards knows that, and an earlier copy could take the memory that those need.
-func (c *ViewerCopy) Start(hasRoom func(diskBytes int64) bool) {
+// Host is the storage node that a ViewerCopy runs on. Its own shards come first.
+type Host interface {
+	HasRoomForViewerCopy(diskBytes int64) bool
+	IsInLargeMerge() bool
+}
+
+// Start opens the copy in the background. Only a host that has loaded its own shards knows
+// whether it has room for that, and an earlier copy could take the memory that those need.
+func (c *ViewerCopy) Start(host Host) {
 	ctx, cancel := context.WithCancel(context.Background())
-	c.hasRoom, c.cancel = hasRoom, cancel
+	c.hasRoom, c.options.postponesSnapshots, c.cancel = host.HasRoomForViewerCopy, host.IsInLargeMerge, cancel
 	c.running.Go(func() { c.run(ctx) })
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/tier"
 	"github.com/feeddb/feeddb/internal/model/operation"
 	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/replication/pack/packtest"
 	"github.com/feeddb/feeddb/internal/replication/stream"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
@@ -218,6 +219,44 @@ func TestRestartedCopyWaitsLongerForAnotherRegion(t *testing.T) {
 		}
 		if now != testCase.expected {
 			t.Errorf("isFromHome=%t: the copy serves from %v on, expected %v", testCase.isFromHome, now, testCase.expected)
+		}
+	}
+}
+
+func TestCopyLeavesAStaleSourceAlone(t *testing.T) {
+	state, home := &shardCopy{home: "source", applied: stream.Vector{}}, newLink("source")
+	state.applied.Advance(7, 1)
+	proof := shardProof{lag: stream.StaleAfter + 1, vector: slices.Clone(state.applied)}
+	proof.vector.Advance(7, 2)
+	admitProofs := func(start time.Duration) {
+		for now := start; now <= start+2*gapTimeout; now += proofInterval {
+			state.admitViewerProof(home, proof, now, now)
+		}
+	}
+	if admitProofs(0); !state.isFollowing() || len(home.gapsSince) > 0 {
+		t.Fatalf("the phase is %d and the gaps are %v, expected neither a snapshot nor a search", state.phase, home.gapsSince)
+	}
+	proof.lag = 0
+	if admitProofs(time.Minute); state.phase != phaseNeedsSnapshot {
+		t.Errorf("the phase is %d once the source is current, expected phaseNeedsSnapshot", state.phase)
+	}
+}
+
+type mergingNode struct {
+	StorageNode
+	isInLargeMerge bool
+}
+
+func (n mergingNode) IsInLargeMerge() bool { return n.isInLargeMerge }
+
+func TestLargeMergeBypassesOnlyTheViewerOutbox(t *testing.T) {
+	merged := packtest.BuildPack(t, []stream.Entry{newOpEntry(1, viewersID, operation.KindAdd)})
+	for isInLargeMerge, expectedCount := range map[bool]uint64{false: 1, true: 0} {
+		source := &Source{readers: newReaderOutbox(newPublisher()), viewerCopies: newViewerOutbox(MaxOutboxBytes, time.Now)}
+		source.node.Store(new(StorageNode(mergingNode{isInLargeMerge: isInLargeMerge})))
+		source.AppendPack(merged)
+		if copyCount, readerCount := source.viewerCopies.countBatches(), source.readers.countBatches(); copyCount != expectedCount || readerCount != 1 {
+			t.Errorf("isInLargeMerge=%t: viewer copies get %d batches and readers %d, expected %d and 1", isInLargeMerge, copyCount, readerCount, expectedCount)
 		}
 	}
 }

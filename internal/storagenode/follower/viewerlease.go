@@ -86,6 +86,9 @@ func (c *shardCopy) admitViewerProof(from *link, proof shardProof, provenAt, now
 	if isFromHome {
 		c.suspend(now)
 	}
+	if proof.lag > stream.StaleAfter { // Neither a search nor a snapshot would let the copy serve, and both would slow the source's merge.
+		return false
+	}
 	isLasting := now-gapSince >= gapTimeout
 	isLastingGap := isLasting && (isFromHome || now > c.lease.expiry)
 	if isLastingGap || isFromHome && len(c.applied) == 0 {
