@@ -121,5 +121,8 @@ func (m *Machine) isReady(replica *replica) bool {
 	if !replica.isFull() {
 		return replica.isMapConfirmed || slices.ContainsFunc(replica.layout.Members(), m.isDead)
 	}
+	if isServiceDeferred := m.now < replica.required.serviceDueAt; isServiceDeferred {
+		return false
+	}
 	return replica.state == stateServing && m.now-replica.currentAsOf <= maxReadyLag || m.isAwaitingOnlyDeadMembers(replica)
 }
