@@ -32,6 +32,9 @@ type Sequence uint64
 // Generation returns the generation of the entry's memtable.
 func (s Sequence) Generation() Generation { return Generation(s / memtableCapacity) }
 
+// Index returns the index of the entry in its memtable.
+func (s Sequence) Index() int { return int(s % memtableCapacity) }
+
 // Signature is a Bloom filter of term keys.
 type Signature [signatureWords]uint64
 
@@ -93,6 +96,7 @@ type Memtable struct {
 	termOffsets [memtableCapacity + 1]uint32
 	generation  Generation
 	sketches    atomic.Pointer[sketchTable] // Nil until an entry of a collection with a fuzzy field arrives.
+	vectors     memtableVectors
 	length      atomic.Int32
 	entries     [memtableCapacity]MemtableEntry
 	signatures  [memtableCapacity]Signature

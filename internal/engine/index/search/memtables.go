@@ -8,11 +8,16 @@ func (s *traverser) searchMemtables() {
 	if s.approximation.isApplied { // It may have ended in the head although entries below that can enter.
 		start = 0
 	}
+	usesVectorCopies := s.similarity.hasTarget() && s.plan.Similarity.Dimensions <= maxHeadDimensions
+	s.memtableCosines.generation = 0
 	for sequence, entry := range s.view.FindEntries(start, end, &s.signature, &s.entryIndexes) {
 		if isInHead := sequence < s.memtableStart && entry.Bound > s.head.ResumeBound; isInHead {
 			continue
 		}
 		if entry.Bound+s.sources.maxBoost < s.top.threshold || (s.words.isActive() && !s.mayMatchEntry(sequence, entry.Bound)) {
+			continue
+		}
+		if usesVectorCopies && s.similarity.lowerBound(entry.Bound+s.sources.maxBoost, s.findEntryCosine(sequence))+s.similarity.weight*cosineMargin < s.top.threshold {
 			continue
 		}
 		// A large entity is costly to evaluate, and can have thousands of entries.

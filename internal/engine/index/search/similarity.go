@@ -15,6 +15,8 @@ const (
 	maxHeadDimensions = 256
 	// dotNanoseconds is the cost of one cosine of a head.
 	dotNanoseconds = 3
+	// cosineMargin covers the rounding errors of a bound that includes a cosine.
+	cosineMargin = 0x1p-20
 )
 
 // similarity is a query.Similarity whose field and target are resolved.
@@ -64,13 +66,20 @@ func (s *rowEvaluator) loadCosine(row *scoredRow) {
 	if row.template != nil && s.headDefinition.HasVectorField {
 		return
 	}
-	m := &s.similarity
-	row.cosine = 0
-	if body, _ := s.store.Record(row.Record).Body(m.field); len(body) == len(m.target) {
-		stored := vector.Vector(body)
-		row.cosine = vector.ToCosine(simd.ComputeDot(m.target.Components(), stored.Components()), m.target.Scale(), stored.Scale())
-		s.approximation.recordCosine(row.cosine)
+	cosine, hasVector := s.similarity.computeCosine(s.store.Record(row.Record))
+	if row.cosine = cosine; hasVector {
+		s.approximation.recordCosine(cosine)
 	}
+}
+
+// computeCosine returns 0 for a record without a vector.
+func (m *similarity) computeCosine(record entity.Record) (cosine float64, hasVector bool) {
+	body, _ := record.Body(m.field)
+	if len(body) != len(m.target) {
+		return 0, false
+	}
+	stored := vector.Vector(body)
+	return vector.ToCosine(simd.ComputeDot(m.target.Components(), stored.Components()), m.target.Scale(), stored.Scale()), true
 }
 
 // defineHeadVectors is the part of defineHead for a similarity.
@@ -124,7 +133,7 @@ var zeroSlacks [maxChunkLength]float32
 //go:noinline
 func (m *similarity) storeOffsets(offsets []float64, dots []int32, scales, slacks []float32) {
 	// The margin covers the difference to vector.ToCosine, in rounding and in the clamp.
-	factor, constant := m.weight*float64(m.target.Scale()), m.weight*(0x1p-20-1)
+	factor, constant := m.weight*float64(m.target.Scale()), m.weight*(cosineMargin-1)
 	dots, scales, slacks = dots[:len(offsets)], scales[:len(offsets)], slacks[:len(offsets)]
 	for index, scale := range scales {
 		offsets[index] = float64(float32(dots[index])*scale)*factor + constant - float64(slacks[index])

@@ -22,8 +22,9 @@ const (
 type traverser struct {
 	headReader
 
-	signature    ranking.Signature // Of requiredTerms.
-	entryIndexes []uint16
+	signature       ranking.Signature // Of requiredTerms.
+	entryIndexes    []uint16
+	memtableCosines memtableCosines
 }
 
 // traversal is the state of the best-first search over all segments.
