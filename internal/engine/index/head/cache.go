@@ -14,6 +14,10 @@ const (
 	// searches spend beyond its end, or would spend beyond its middle.
 	minLength = 1000
 	maxLength = 64_000
+	// A search with a similarity reads thousands of entries, and takes milliseconds until its head has those.
+	// So such a head starts at firstVectorLength, and outlasts vectorIdleFactor times as long a pause.
+	firstVectorLength = 16_000
+	vectorIdleFactor  = 16
 	// maxTotalLength is the length of all heads of a cache from which none grows.
 	maxTotalLength = 1 << 18
 	// entryNanoseconds is the cost of building an entry.
@@ -85,11 +89,21 @@ func (c *Cache) FindEntry(definition *Definition) *CacheEntry {
 	}
 	if vacant != nil {
 		added := &CacheEntry{key: bytes.Clone(key), cache: c, Definition: definition.Clone()}
-		if added.length.Store(minLength); vacant.CompareAndSwap(nil, added) {
+		if added.length.Store(minLength); definition.HasVectorField && added.mayGrow() {
+			added.resize(firstVectorLength)
+		}
+		if vacant.CompareAndSwap(nil, added) {
 			return added
 		}
 	}
 	return nil
+}
+
+func (d *Definition) getMaxIdleCount() int32 {
+	if d.HasVectorField {
+		return vectorIdleFactor * maxIdleCount
+	}
+	return maxIdleCount
 }
 
 // Maintain evicts unused definitions. The owner calls it a few times a second.
@@ -100,7 +114,7 @@ func (c *Cache) Maintain() {
 		if entry == nil {
 			continue
 		}
-		if head, idleCount := entry.head.Load(), entry.idleCount.Add(1); idleCount > maxIdleCount || (head == nil && idleCount > 2) {
+		if head, idleCount := entry.head.Load(), entry.idleCount.Add(1); idleCount > entry.Definition.getMaxIdleCount() || (head == nil && idleCount > 2) {
 			c.entries[index].Store(nil)
 		} else if head != nil {
 			totalLength += len(head.Base.Entries)
