@@ -131,7 +131,7 @@ func (a *Answer) Resume() (wakeAt time.Time, isDone bool) {
 			a.beginProfile(&a.read, a.nextProfiles[0])
 			a.nextProfiles = a.nextProfiles[1:]
 		case gatherDone:
-			if a.retryExactly() {
+			if a.retryForProof() {
 				continue
 			}
 			a.router.logIfSlow(a, a.finish(a.read.Start), a.requestID)

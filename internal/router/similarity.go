@@ -1,6 +1,8 @@
 package router
 
 import (
+	"time"
+
 	"github.com/feeddb/feeddb/internal/model/query"
 	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/router/routing"
@@ -35,17 +37,18 @@ func (a *Answer) addTargetCoverage() {
 	}
 }
 
-// retryExactly starts the read again if caps have left its page short, and it is not proven. A short page tells a client that nothing follows.
-func (a *Answer) retryExactly() (isRestarted bool) {
+// retryForProof starts the read again if caps have left its page short, and it is not proven. That page already has every hit
+// that the caps admit, if not the best ones. So the read must not lose it: it needs most of its time left, and a node may decline the proof.
+func (a *Answer) retryForProof() (isRestarted bool) {
 	similarity := &a.query.Plan.Similarity
-	if !similarity.IsSet() || similarity.IsExact || a.Refusal != nil {
+	if !similarity.MayEstimate() || a.Refusal != nil {
 		return false
 	}
-	if !a.gather.IsShortAndApproximate() {
+	if !a.gather.IsShortAndApproximate() || time.Since(a.read.Start) > a.read.Timeout/3 {
 		return false
 	}
 	profile := a.rankedPlan.Profile
-	similarity.IsExact = true
+	similarity.PrefersProof = true
 	a.beginProfile(&a.read, &profile)
 	return true
 }

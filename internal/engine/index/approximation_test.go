@@ -128,8 +128,12 @@ func newRecallFixture(t testing.TB, set vectorSet, options Options) recallFixtur
 }
 
 func (f *recallFixture) putItem(number int, numbers []float32) {
+	f.putItemWithLanguage(number, numbers, fmt.Sprint(number%3))
+}
+
+func (f *recallFixture) putItemWithLanguage(number int, numbers []float32, language string) {
 	named := map[string]schema.Value{
-		"embedding": newVectorValue(numbers), "views": schema.CounterValue(f.views[number]), "language": schema.StringValue(schema.TypeKeyword, fmt.Sprint(number%3)),
+		"embedding": newVectorValue(numbers), "views": schema.CounterValue(f.views[number]), "language": schema.StringValue(schema.TypeKeyword, language),
 	}
 	if number%5000 == 4998 {
 		named["creator"] = schema.StringValue(schema.TypeKeyword, "niche")

@@ -41,7 +41,7 @@ type tailEstimate struct {
 
 // setTailBound precedes a search of the copy.
 func (s *Search) setTailBound() {
-	if similarity := &s.plan.Similarity; similarity.IsSet() && !similarity.IsExact {
+	if s.plan.Similarity.MayEstimate() {
 		highest := s.view.getHighestBound(s.trie.values[0])
 		s.scope.TailBound, s.scope.HasTailBound = highest.score, highest != emptyTail && highest != unknownTail
 	}

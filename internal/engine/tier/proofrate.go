@@ -37,7 +37,7 @@ func (r *proofRates) findRate(plan *query.Plan, hasViewer bool) *proofRate {
 	shape = codec.AppendBool(shape, plan.Projection.IsSet)
 	shape = codec.AppendBool(codec.AppendBool(shape, plan.TextMatch.WidensMatches()), plan.TextMatch.Weight > 0)
 	if similarity := &plan.Similarity; similarity.IsSet() { // The higher its weight, the fewer pages are proven.
-		shape = codec.AppendBool(append(shape, byte(math.Ilogb(similarity.Weight))), similarity.IsExact)
+		shape = codec.AppendBool(append(shape, byte(math.Ilogb(similarity.Weight))), similarity.MayEstimate())
 	}
 	for index := range plan.Filters {
 		shape = append(shape, byte(plan.Filters[index].Field), byte(plan.Filters[index].Operator))

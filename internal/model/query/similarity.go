@@ -18,12 +18,17 @@ type Similarity struct {
 	ViewerList int
 	// IsExact forbids a result with Hits.IsApproximate.
 	IsExact bool
+	// PrefersProof allows that only to a search that has no time for a proof.
+	PrefersProof bool
 	// IsOptional admits the entities without a vector, with the cosine 0. Otherwise they never match.
 	IsOptional bool
 }
 
 // IsSet reports whether the plan has a similarity.
 func (s *Similarity) IsSet() bool { return s.Weight > 0 }
+
+// MayEstimate reports whether a search may end by an estimate although it has time for a proof.
+func (s *Similarity) MayEstimate() bool { return s.IsSet() && !s.IsExact && !s.PrefersProof }
 
 // RequiresVector reports whether only the entities that have a vector in Field match.
 func (s *Similarity) RequiresVector() bool { return s.IsSet() && !s.IsOptional }
@@ -47,13 +52,13 @@ func (s *Scope) ResolveTarget(similarity *Similarity) vector.Vector {
 func (s *Similarity) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendFloat64(codec.AppendUvarint(append(buffer, byte(s.Field)), s.Dimensions), s.Weight)
 	buffer = append(codec.AppendBool(codec.AppendBytes(buffer, s.Target), s.FromViewer), byte(s.ViewerList))
-	return codec.AppendBool(codec.AppendBool(buffer, s.IsExact), s.IsOptional)
+	return codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, s.IsExact), s.IsOptional), s.PrefersProof)
 }
 
 func (s *Similarity) decode(reader *codec.Reader) {
 	s.Field, s.Dimensions, s.Weight = schema.FieldID(reader.Byte()), reader.Bounded(api.MaxDimensions), reader.Float64()
 	s.Target, s.FromViewer, s.ViewerList = reader.Bytes(), reader.Bool(), int(reader.Byte())
-	s.IsExact, s.IsOptional = reader.Bool(), reader.Bool()
+	s.IsExact, s.IsOptional, s.PrefersProof = reader.Bool(), reader.Bool(), reader.Bool()
 	if !s.IsSet() || s.Weight > api.MaxBoost {
 		reader.Failf("a similarity has the weight %g; expected a positive one up to %g", s.Weight, api.MaxBoost)
 	}

@@ -18,12 +18,34 @@ import (
 // Only searches in which similarity outweighs the base scores need an inverted file, so segments have none until one asks.
 // The existing segments then get theirs in the background, and new ones before they are published, until no search has asked for demandLifetime.
 
-const demandLifetime = 24 * time.Hour
+const (
+	demandLifetime = 24 * time.Hour
+	// Searches that lack the files can read far more vectors instead, but under load those would starve the build that ends this.
+	// So together they get maxScanCredit at once, and then one in scanCreditDivisor of a core's time.
+	maxScanCredit     = 50 * time.Millisecond
+	scanCreditDivisor = 16
+)
+
+var processStart = time.Now()
 
 // invertedFileDemand records the vector fields whose inverted files searches use. It is safe for concurrent use.
 type invertedFileDemand struct {
 	requestedAt [schema.MaxFields]atomic.Int64 // In Unix seconds, by field.
 	isBuilding  atomic.Bool
+	// creditRestoredAt is the time since processStart at which the scan credit is whole again. Concurrent updates may be lost.
+	creditRestoredAt atomic.Int64
+}
+
+// HasScanCredit reports whether a search that lacks inverted files may spend time on replacing them.
+func (r *Ranking) HasScanCredit() bool {
+	return time.Duration(r.demand.creditRestoredAt.Load())-time.Since(processStart) < maxScanCredit*scanCreditDivisor
+}
+
+// SpendScanCredit records the time of such a search.
+func (r *Ranking) SpendScanCredit(spent time.Duration) {
+	now := time.Since(processStart)
+	restoredAt := max(time.Duration(r.demand.creditRestoredAt.Load()), now) + spent*scanCreditDivisor
+	r.demand.creditRestoredAt.Store(int64(min(restoredAt, now+2*maxScanCredit*scanCreditDivisor)))
 }
 
 // invertedFiles holds those of one segment.

@@ -14,13 +14,17 @@ func (v *View) CountBoundsFrom(minBound float64) (count int) {
 // Bounds would overstate it several times in the lower half of a segment.
 func (v *View) CountScoresFrom(minScore float64) (count int) {
 	for _, segment := range v.Segments {
-		if segment.scores == nil {
-			count += segment.countStepsFrom(segment.bounds, minScore)
-		} else {
-			count += segment.countStepsFrom(segment.scores, minScore)
-		}
+		count += segment.CountScoresFrom(minScore)
 	}
 	return count
+}
+
+// CountScoresFrom is View.CountScoresFrom for one segment.
+func (s *Segment) CountScoresFrom(minScore float64) int {
+	if s.scores == nil {
+		return s.countStepsFrom(s.bounds, minScore)
+	}
+	return s.countStepsFrom(s.scores, minScore)
 }
 
 // countStepsFrom returns the number of ranks in the steps whose descending values are at least minimum.

@@ -3,6 +3,7 @@ package search
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/engine/index/head"
 	"github.com/feeddb/feeddb/internal/model/query"
@@ -26,6 +27,8 @@ const (
 	minSampledHits = 6
 	// neighbourCosine is that of a close neighbour. No probe finds one outside of a top tier, so the tier must not end where one could be a hit.
 	neighbourCosine = 0.85
+	// noCheck is a nextCheckCount that no search reaches.
+	noCheck = math.MaxInt
 )
 
 // A bound that must hold for every unread entity can be far above what any of them scores. approximator replaces it with
@@ -39,6 +42,7 @@ type approximator struct {
 // approximation is the part of a searcher that decides when a search with a similarity ends without a proof.
 type approximation struct {
 	isAllowed, isApplied bool
+	timeLimit            timeLimit // Unlimited for an exact search.
 	cosines              moments
 	// readCount is the number of cosines, or of their estimates, that the current group's traversal has read.
 	// At nextCheckCount it considers ending.
@@ -60,15 +64,18 @@ func raiseLimitForEstimates(plan *query.Plan, scope *query.Scope) int {
 
 func (s *approximator) resetApproximation() {
 	s.approximation = approximation{
-		isAllowed: s.similarity.hasTarget() && !s.plan.Similarity.IsExact, nextCheckCount: math.MaxInt,
+		isAllowed: s.similarity.hasTarget() && s.plan.Similarity.MayEstimate(), nextCheckCount: noCheck,
 		sample: gainSample{gains: s.approximation.sample.gains}, rankCounts: s.approximation.rankCounts,
+	}
+	if s.similarity.hasTarget() && !s.plan.Similarity.IsExact {
+		s.approximation.timeLimit = newTimeLimit(s.scope.Deadline)
 	}
 }
 
 // beginApproximation follows the beginTraversal of a group.
 func (s *approximator) beginApproximation() {
 	a := &s.approximation
-	if !a.isAllowed {
+	if !s.similarity.hasTarget() {
 		return
 	}
 	if a.rankCounts == nil {
@@ -76,9 +83,22 @@ func (s *approximator) beginApproximation() {
 	}
 	a.rankCounts.knownMask = 0
 	a.readCount, a.nextCheckCount, a.readRankCount, s.files.isStarted, s.files.scannedCount = 0, minReadCount, math.MaxInt, false, 0
-	if len(s.sources.conditions) == 0 && s.isRankOrderUseless() {
+	s.files.areMissing = false
+	if a.isAllowed && len(s.sources.conditions) == 0 && s.isRankOrderUseless() {
 		s.searchInvertedFiles()
 	}
+}
+
+// finishApproximation follows the traversal of a group.
+func (s *approximator) finishApproximation() {
+	if s.skipper.isSaturated { // The memtables and a tier's tails may have further values.
+		s.skipper.isSaturated = false
+		s.updateThreshold()
+	}
+	if s.similarity.hasTarget() && s.files.areMissing {
+		s.ranking.SpendScanCredit(time.Duration(s.timer.total))
+	}
+	s.estimateTail()
 }
 
 func (a *approximation) recordCosine(cosine float64) {
@@ -95,13 +115,33 @@ func (a *approximation) beginCheck() bool {
 	return a.cosines.count >= minCosineSamples
 }
 
-// shortenTraversal ends the current group's traversal, or leaves its rest to the inverted files, if it may.
+// reconsiderTraversal replaces the rest of the current group's traversal with the fastest strategy that the plan and the time allow.
 // Every candidate that has been proposed must have been evaluated.
+func (s *approximator) reconsiderTraversal() {
+	a := &s.approximation
+	if !a.beginCheck() {
+		return
+	}
+	if a.isAllowed {
+		s.shortenTraversal()
+	}
+	switch needsEveryCosine := !a.isAllowed || s.files.areMissing; {
+	case !s.hasTask() || a.nextCheckCount == noCheck:
+	case s.isOutOfTime():
+		s.abandonProof()
+	case needsEveryCosine && s.isVectorScanDue():
+		s.scanVectorsInTime()
+	}
+}
+
+// shortenTraversal ends the current group's traversal, or leaves its rest to the inverted files, if it may.
 func (s *approximator) shortenTraversal() {
 	switch {
-	case !s.approximation.beginCheck() || !s.top.isFull() || s.mayBoostAlone(0):
+	case s.isShortOfValues() && s.prefersInvertedFiles():
+		s.saturateValues()
+	case !s.top.isFull() || s.mayBoostAlone(0):
 	case s.isLossAcceptable(s.sampleHits()):
-		if s.probeInvertedFiles() {
+		if s.probeInvertedFiles() || s.lacksFilesAndCredit() {
 			s.dropRankedTasks()
 		}
 	case !s.mayBoostAlone(1) && s.prefersInvertedFiles():
@@ -112,7 +152,7 @@ func (s *approximator) shortenTraversal() {
 // mayEndByEstimate is the test of shortenTraversal for the proposals of searchHeadByEstimate.
 func (s *approximator) mayEndByEstimate() bool {
 	a := &s.approximation
-	if !a.isCheckDue() || !a.beginCheck() || s.mayBoostAlone(0) {
+	if isDue := a.isAllowed && a.isCheckDue(); !isDue || !a.beginCheck() || s.mayBoostAlone(0) {
 		return false
 	}
 	sample := s.resetSample(s.top.threshold + s.maxBonus)
@@ -192,7 +232,7 @@ func (s *approximator) countReadRanks(unreadBound float64) int {
 func (s *approximator) dropRankedTasks() {
 	a := &s.approximation
 	unreadBound, _ := s.findUnreadBounds()
-	a.isApplied, a.nextCheckCount, a.readRankCount = true, math.MaxInt, s.countReadRanks(unreadBound)
+	a.isApplied, a.nextCheckCount, a.readRankCount = true, noCheck, s.countReadRanks(unreadBound)
 	s.queue = slices.DeleteFunc(s.queue, func(queued queuedTask) bool {
 		scan := s.tasks[queued.index].cursor
 		return scan == nil || scan.scan != &s.deltaScan

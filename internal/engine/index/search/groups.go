@@ -121,6 +121,9 @@ func (s *sourceClassifier) updateThreshold() {
 	if s.current != nil {
 		s.top = s.current.top
 		s.skipper.fullValues.addValues(&s.top)
+		if s.skipper.isSaturated {
+			s.top.treatAsFull()
+		}
 		return
 	}
 	s.top = topHits{store: s.store, threshold: math.Inf(1)}

@@ -46,18 +46,11 @@ func (s *searcher) traverseGroup() (isComplete bool) {
 	}
 	schedule := newSkipSchedule(s.candidateCount, s.timer.total, s.top.limit)
 	for s.hasTask() {
-		s.proposeRound(max(s.estimateMissingCount(), s.top.limit/2))
-		if s.plan.SumsBoosts && (s.head == nil || s.hasLeftHead) {
-			s.lowerSummedBounds(s.proposed.boosted)
-			s.lowerSummedBounds(s.proposed.unboosted)
-		}
-		s.selectCandidates(s.top.threshold)
-		s.proposed.reset()
-		s.evaluateEligible()
+		s.runGroupRound()
 		switch {
 		case !s.hasTask():
 		case s.approximation.isCheckDue():
-			s.shortenTraversal()
+			s.reconsiderTraversal()
 		case s.shouldScanCounters():
 			s.selectGroup(nil)
 			s.approximation.tail.Loss = math.Inf(1)
@@ -71,9 +64,21 @@ func (s *searcher) traverseGroup() (isComplete bool) {
 			s.skipMoreTerms(false)
 		}
 	}
-	s.estimateTail()
+	s.finishApproximation()
 	if s.reportsCosts {
 		s.reportVisits()
 	}
 	return false
+}
+
+// runGroupRound proposes some candidates, and evaluates all of them.
+func (s *traverser) runGroupRound() {
+	s.proposeRound(max(s.estimateMissingCount(), s.top.limit/2))
+	if s.plan.SumsBoosts && (s.head == nil || s.hasLeftHead) {
+		s.lowerSummedBounds(s.proposed.boosted)
+		s.lowerSummedBounds(s.proposed.unboosted)
+	}
+	s.selectCandidates(s.top.threshold)
+	s.proposed.reset()
+	s.evaluateEligible()
 }

@@ -35,6 +35,7 @@ const (
 // fileSearch is the state of a search of the inverted files. It reuses its memory.
 type fileSearch struct {
 	isStarted   bool    // For the current group.
+	areMissing  bool    // That group would have used them.
 	boost       float64 // The highest of the entities that the search has not read otherwise. A probe assumes a usual one.
 	unreadBound float64 // A probe skips the ranks with higher bounds, which the traversal has read.
 	scans       pool[fileScan]
@@ -83,17 +84,26 @@ func (s *approximator) isRankOrderUseless() bool {
 	return s.view.CountScoresFrom(highestBound-flatCosine*s.similarity.weight) >= minFileEntries
 }
 
-// beginFileSearch reports whether the current group has not used the files yet, and those cover most entries. It has the missing ones built.
-func (s *approximator) beginFileSearch() bool {
-	f, entryCount, coveredCount := &s.files, s.countEntries(), 0
-	if f.isStarted || !s.hasTask() || entryCount < minFileEntries {
+// hasInvertedFiles reports whether those cover most entries. It has the missing ones built.
+func (s *approximator) hasInvertedFiles() bool {
+	entryCount, coveredCount := s.countEntries(), 0
+	if entryCount < minFileEntries {
 		return false
 	}
 	s.ranking.RequestInvertedFiles(s.similarity.field.ID)
 	for _, target := range s.view.Segments {
 		coveredCount += target.Len() * toInt(target.FindInvertedFile(s.similarity.field.ID) != nil)
 	}
-	if 10*coveredCount < 9*entryCount {
+	return 10*coveredCount >= 9*entryCount
+}
+
+// beginFileSearch reports whether there are files, and the current group has not used them yet.
+func (s *approximator) beginFileSearch() bool {
+	f := &s.files
+	if f.isStarted || !s.hasTask() || s.countEntries() < minFileEntries {
+		return false
+	}
+	if f.areMissing = !s.hasInvertedFiles(); f.areMissing {
 		return false
 	}
 	f.isStarted, f.lists = true, f.lists[:0]
@@ -118,7 +128,12 @@ func (s *approximator) searchInvertedFiles() {
 			s.queueTask(task{plan: s.newPlan(target, 0), boost: s.sources.maxBoost}, 0)
 		}
 	}
-	s.scanLists(minScannedEntries)
+	if isFinished := s.scanLists(minScannedEntries); !isFinished {
+		s.files.isStarted, s.files.scannedCount = false, 0
+		if s.saturateValues(); s.top.isFull() {
+			s.searchInvertedFiles()
+		}
+	}
 }
 
 // addAllLists returns false if a segment has no file, or if reading the rows of all its matches costs less.
@@ -231,10 +246,14 @@ func (s *approximator) planSourceClause(plan *segmentPlan) bool {
 }
 
 // scanLists reads at least minCount entries of the lists. It evaluates candidates in rounds, because each raises the threshold for the next lists.
-func (s *approximator) scanLists(minCount int) {
+// It gives up on a result that needs saturateValues.
+func (s *approximator) scanLists(minCount int) (isFinished bool) {
 	f := &s.files
 	lists := s.takeBestLists()
 	for len(lists) > 0 && !s.timer.hasExpired && s.shouldScanList(lists[0], minCount) {
+		if s.isShortOfValues() {
+			return false
+		}
 		roundEnd, targetCount := f.scannedCount+f.scannedCount/8, max(2*s.estimateMissingCount(), maxBatchLength)
 		if !s.top.isFull() {
 			roundEnd = math.MaxInt
@@ -257,6 +276,7 @@ func (s *approximator) scanLists(minCount int) {
 	if f.scannedCount > 0 && !math.IsInf(s.top.threshold, -1) { // Without a threshold, no estimate has rejected an entry.
 		s.approximation.isApplied = true
 	}
+	return true
 }
 
 func (s *approximator) evaluateFileMatches() {
@@ -353,11 +373,17 @@ func (s *approximator) proposeFileMatches() {
 	for _, clause := range plan.clauses {
 		matches = keepListedMatches(matches, clause.getBitmap(target.WordCount(), target.WordCount()))
 	}
+	earlierCount := len(s.proposed.boosted)
 	for _, match := range matches {
 		if bound := target.Bound(match.Rank); bound <= f.unreadBound {
 			target.PrefetchEntry(match.Rank)
 			s.proposed.add(candidate{s.similarity.lowerBound(bound+f.boost, float64(match.Cosine)), match.Rank, f.matchedScan.cursor.index})
 		}
+	}
+	if s.skipper.isSaturated {
+		s.proposed.filterFrom(earlierCount, func(added []candidate) []candidate {
+			return s.skipper.removeFullValues(added, target, &s.top, &s.timer)
+		})
 	}
 }
 
@@ -371,6 +397,10 @@ func keepListedMatches(matches []ivf.Match, bitmap []uint64) []ivf.Match {
 }
 
 func (s *approximator) shouldScanList(list candidate, minCount int) bool {
+	mayEnd := s.top.isFull() && s.files.scannedCount >= minCount
+	if mayEnd && s.approximation.timeLimit.hasSpent(maxListShare) {
+		return false
+	}
 	return s.promisesHits(list) || !s.hasScannedEnough(minCount)
 }
 

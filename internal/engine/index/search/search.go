@@ -27,7 +27,7 @@ import (
 //	segmentPlanner    The posting lists that a search reads of each segment.
 //	headReader        The cached best entries of a ranking.
 //	traverser         The order in which candidates are proposed.
-//	approximator      The end of a search by an estimate.
+//	approximator      The end of a search by an estimate, or by its time limit.
 //	searcher          The choice of a strategy, and the rendering.
 type searcher struct {
 	approximator

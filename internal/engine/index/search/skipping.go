@@ -32,6 +32,8 @@ type skipper struct {
 	spareTerms     []uint64
 	fullValues     fullValueTable
 	skippedCount   int // The candidates that were dropped for their values before their rows were read.
+	// skipsEveryFullValue is set during saturateValues, and isSaturated after it.
+	skipsEveryFullValue, isSaturated bool
 }
 
 func (k *skipper) reset() { *k = skipper{terms: k.terms[:0], spareTerms: k.spareTerms} }
@@ -145,7 +147,11 @@ func (t *topHits) appendFullValueTerms(terms []uint64, bound float64) []uint64 {
 // skipMoreTerms plans the rest of the current group's traversal again if it can skip more terms than before: those of full
 // values and, if skipsEarlierSources is set, those of other groups. Every candidate that has been proposed must have been evaluated.
 func (s *traverser) skipMoreTerms(skipsEarlierSources bool) {
-	terms := s.top.appendFullValueTerms(s.skipper.spareTerms[:0], s.queue[0].bound)
+	bound := s.queue[0].bound
+	if s.skipper.skipsEveryFullValue {
+		bound = math.Inf(-1)
+	}
+	terms := s.top.appendFullValueTerms(s.skipper.spareTerms[:0], bound)
 	valueCount := len(terms)
 	isInHead := slices.ContainsFunc(s.queue, func(queued queuedTask) bool { return s.tasks[queued.index].plan == nil })
 	isOutsideHead := s.head == nil || s.hasLeftHead
