@@ -55,7 +55,11 @@ func (b *build) extendVocabulary(parts []*buildPart) vocabulary.Vocabulary {
 	if !slices.ContainsFunc(next.Segments, func(segment *Segment) bool { return len(segment.FuzzyFields) > 0 }) {
 		return vocabulary.Vocabulary{}
 	}
-	var words [][]byte
+	wordCount := 0
+	for _, part := range parts {
+		wordCount += len(part.words)
+	}
+	words := make([][]byte, 0, wordCount)
 	for _, part := range parts {
 		words, part.words = append(words, part.words...), nil
 	}
