@@ -132,3 +132,17 @@ and a node of a large region does not pay it: its calls arrive in [frames](read-
 
 The index alone took a mean of 44 µs, with a p99 of 150, for 62.5 million imported items in 15 segments after two minutes of the peak's writes (one run, busy machine).
 22% of that is the prefetches of dictionaries and lists, which wait for page walks, 19% the signatures, and 25% the probes of other lists.
+
+## Overlapping the page walks
+
+On a whole node with 62.5 million items, a quarter of a search was spent in the prefetches with which it opens its segments: about 250 ns each, as if they did not overlap.
+A prefetch that misses the TLB seems to hold up retirement until its page walk ends, and a dictionary probe between two of them fills the processor's window.
+
+CPU µs of an unproven search, with 9 million imported items in 18 segments. The variants alternated from query to query, for five rounds on a busy machine; the first round, during compactions, is left out.
+
+| Variant | Median | Worst |
+|---|---|---|
+| Before | 56.8 | 57.4 |
+| **The addresses are collected first, and prefetched back to back** | 50.9 | 51.5 |
+| Also the signatures of each segment's shortest list | 51.2 | 51.7 |
+| Also their next three cache lines | 50.7 | 51.2 |

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/base/prefetch"
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
 	"github.com/feeddb/feeddb/internal/engine/index/segment"
@@ -169,20 +170,23 @@ func (s *segmentPlanner) queueSegments(firstRanks []uint32) {
 // prefetchSegments overlaps the chains of cache misses with which opening each segment starts.
 func (s *segmentPlanner) prefetchSegments() {
 	keys := s.requiredTerms[:min(len(s.requiredTerms), 4)]
+	var batch prefetch.Batch
 	for _, target := range s.view.Segments {
 		target.PrefetchBound(0)
 		for _, key := range keys {
-			target.PrefetchTerm(key)
+			target.AddTermPrefetch(&batch, key)
 		}
 	}
+	batch.Flush()
 	for _, target := range s.view.Segments {
 		for _, key := range keys {
 			if term := target.FindTerm(key); term != nil {
-				target.PrefetchList(term)
+				target.AddListPrefetch(&batch, term)
 				target.PrefetchBound(term.Head())
 			}
 		}
 	}
+	batch.Flush()
 }
 
 // isPlanInQuestion reports whether the traversal should consider another strategy, or ending, before it proposes more.

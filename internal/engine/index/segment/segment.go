@@ -104,6 +104,16 @@ func (s *Segment) PrefetchTerm(key uint64) { prefetch.Line(&s.dictionary.Items[s
 // PrefetchList loads the first cache line of a term's list.
 func (s *Segment) PrefetchList(term *Term) { prefetch.Line(&s.postings.Items[term.offset]) }
 
+// AddTermPrefetch is PrefetchTerm by way of batch.
+func (s *Segment) AddTermPrefetch(batch *prefetch.Batch, key uint64) {
+	prefetch.AddLine(batch, &s.dictionary.Items[s.findHome(key)])
+}
+
+// AddListPrefetch is PrefetchList by way of batch.
+func (s *Segment) AddListPrefetch(batch *prefetch.Batch, term *Term) {
+	prefetch.AddLine(batch, &s.postings.Items[term.offset])
+}
+
 // PrefetchPostings loads the 64 bytes of the result of Postings that start just before position.
 func (s *Segment) PrefetchPostings(term *Term, position int) {
 	prefetch.Range(&s.postings.Items[int(term.offset)+position], 64)
