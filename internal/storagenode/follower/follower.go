@@ -24,7 +24,7 @@ import (
 
 const checkpointInterval = 30 * time.Second
 
-// Options configures a Follower. Every exported field is required.
+// Options configures a Follower. Every field is required.
 type Options struct {
 	Self      shardmap.NodeID
 	Transport *transport.Transport
@@ -32,8 +32,6 @@ type Options struct {
 	// StoreOptions needs only Directory and the tuning.
 	StoreOptions store.Options
 	Logger       *slog.Logger
-
-	postponesSnapshots func() bool // Nil on a reader.
 }
 
 // Follower drives a Mirror with a store and the network. Its exported methods are those of a reader. It is safe for concurrent use.

@@ -114,11 +114,6 @@ func (f *Follower) applyEntries(admit func(now time.Duration) []stream.Entry) er
 // runSnapshots installs one snapshot at a time.
 func (f *Follower) runSnapshots() {
 	for waitForSignal(f.ctx, f.snapshotSignal) {
-		for postpones := f.options.postponesSnapshots; postpones != nil && postpones(); {
-			if !concurrency.Sleep(f.ctx, snapshotRetryInterval) {
-				return
-			}
-		}
 		var id shard.ID
 		var source shardmap.NodeID
 		f.update(func(time.Duration) { id, source = f.mirror.BeginSnapshot() })

@@ -27,7 +27,7 @@ const (
 	reopenDelay = 10 * time.Second
 	// A copy that has given way is made again after roomRetryDelay, so that one which does not fit costs its source few snapshots.
 	roomRetryDelay    = 10 * time.Minute
-	roomCheckInterval = 2 * time.Second
+	hostCheckInterval = 2 * time.Second
 )
 
 var errNoRoom = errors.New("the node's memory or disk is nearly full")
@@ -37,7 +37,7 @@ var errNoRoom = errors.New("the node's memory or disk is nearly full")
 type ViewerCopy struct {
 	// options.StoreOptions.Directory holds one store, which is named after its Selection.
 	options     Options
-	hasRoom     func(diskBytes int64) bool
+	host        Host
 	hasGivenWay atomic.Bool
 	current     atomic.Pointer[Follower]
 	latestState atomic.Pointer[meta.State]
@@ -72,6 +72,7 @@ func NewViewerCopy(options Options, registry prometheus.Registerer) *ViewerCopy 
 // Host is the storage node that a ViewerCopy runs on. Its own shards come first.
 type Host interface {
 	HasRoomForViewerCopy(diskBytes int64) bool
+	// IsInLargeMerge closes the copy. Its sources are then usually stale, and have no time for its searches and snapshots.
 	IsInLargeMerge() bool
 }
 
@@ -79,7 +80,7 @@ type Host interface {
 // whether it has room for that, and an earlier copy could take the memory that those need.
 func (c *ViewerCopy) Start(host Host) {
 	ctx, cancel := context.WithCancel(context.Background())
-	c.hasRoom, c.options.postponesSnapshots, c.cancel = host.HasRoomForViewerCopy, host.IsInLargeMerge, cancel
+	c.host, c.cancel = host, cancel
 	c.running.Go(func() { c.run(ctx) })
 }
 
@@ -91,7 +92,7 @@ func (c *ViewerCopy) UseIdleTime(duration time.Duration) {
 }
 
 func (c *ViewerCopy) run(ctx context.Context) {
-	for waitForSignal(ctx, c.stateSignal) {
+	for waitForSignal(ctx, c.stateSignal) && c.waitForMergeEnd(ctx) {
 		err, delay := c.followSelection(ctx), reopenDelay
 		if err == nil {
 			continue
@@ -106,6 +107,13 @@ func (c *ViewerCopy) run(ctx context.Context) {
 	}
 }
 
+// waitForMergeEnd returns false once ctx has ended.
+func (c *ViewerCopy) waitForMergeEnd(ctx context.Context) bool {
+	for c.host.IsInLargeMerge() && concurrency.Sleep(ctx, hostCheckInterval) {
+	}
+	return ctx.Err() == nil
+}
+
 // selectCollections returns the empty Selection if the node has no log replica.
 func (c *ViewerCopy) selectCollections(state *meta.State) Selection {
 	if state.Map.ListViewerCopyShards(c.options.Self).IsEmpty() {
@@ -114,7 +122,7 @@ func (c *ViewerCopy) selectCollections(state *meta.State) Selection {
 	return SelectViewers(state.Catalog)
 }
 
-// followSelection deletes the stores of other selections, and runs the copy of the current one until that changes.
+// followSelection deletes the stores of other selections, and runs the copy of the current one until that changes or a large merge begins.
 func (c *ViewerCopy) followSelection(ctx context.Context) (err error) {
 	state, options := c.latestState.Load(), c.options
 	selection := c.selectCollections(state)
@@ -122,7 +130,7 @@ func (c *ViewerCopy) followSelection(ctx context.Context) (err error) {
 	if err := removeOtherEntries(options.StoreOptions.Directory, name); err != nil || selection.IsEmpty() {
 		return err
 	}
-	if !c.hasRoom(0) {
+	if !c.host.HasRoomForViewerCopy(0) {
 		return errNoRoom
 	}
 	c.hasGivenWay.Store(false)
@@ -133,13 +141,14 @@ func (c *ViewerCopy) followSelection(ctx context.Context) (err error) {
 	}
 	follower.start()
 	c.current.Store(follower)
-	for err == nil && ctx.Err() == nil && c.selectCollections(state) == selection {
+	isNeeded := func() bool { return c.selectCollections(state) == selection && !c.host.IsInLargeMerge() }
+	for err == nil && ctx.Err() == nil && isNeeded() {
 		select {
 		case <-c.stateSignal:
 			state = c.latestState.Load()
 			follower.announceState(state)
-		case <-time.After(concurrency.UntilNextTick(roomCheckInterval)):
-			if _, diskBytes, _ := follower.store.MeasureSpace(); !c.hasRoom(diskBytes) {
+		case <-time.After(concurrency.UntilNextTick(hostCheckInterval)):
+			if _, diskBytes, _ := follower.store.MeasureSpace(); !c.host.HasRoomForViewerCopy(diskBytes) {
 				err = errNoRoom
 			}
 		case err = <-follower.Failed():
