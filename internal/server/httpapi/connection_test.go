@@ -131,3 +131,13 @@ func TestReleasedWritesCountUntilTheyReachThePacer(t *testing.T) {
 		}
 	})
 }
+
+// A balancer that reuses a connection as the node closes it answers 502.
+func TestIdleConnectionOutlastsThatOfALoadBalancer(t *testing.T) {
+	const longestBalancerTimeout = 600 * time.Second // That of Google Cloud, which cannot be changed.
+	var idle connection
+	idle.endRequest()
+	if remaining := time.Until(idle.idleDeadline); remaining <= longestBalancerTimeout {
+		t.Errorf("an idle connection is closed after %v, expected over %v", remaining, longestBalancerTimeout)
+	}
+}
