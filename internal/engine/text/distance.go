@@ -1,7 +1,6 @@
 package text
 
 import (
-	"bytes"
 	"math"
 	"math/bits"
 	"slices"
@@ -9,33 +8,45 @@ import (
 )
 
 // isWithinEdits reports whether at most maxEdits insertions, deletions, substitutions and swaps of two neighbours
-// turn left into right, if no character is edited twice. Both are valid UTF-8.
+// turn left into right, if no character is edited twice. Both are valid UTF-8, and maxEdits is positive.
 //
-// It tries each edit at the first difference. For two edits that is at most 21 comparisons, most of one character,
-// and it allocates nothing. The libraries fill a matrix.
+// It removes what both start and end with, and tries each edit at the first difference. It allocates nothing. The libraries fill a matrix.
 func isWithinEdits(left, right []byte, maxEdits int) bool {
-	if maxEdits == 0 {
-		return bytes.Equal(left, right)
+	left, right = trimCommonEnds(left, right)
+	if len(left) == 0 || len(right) == 0 {
+		return utf8.RuneCount(left)+utf8.RuneCount(right) <= maxEdits
 	}
-	start := 0
-	for start < min(len(left), len(right)) && left[start] == right[start] {
-		start++
-	}
-	if start == min(len(left), len(right)) {
-		return utf8.RuneCount(left[start:])+utf8.RuneCount(right[start:]) <= maxEdits
-	}
-	for !utf8.RuneStart(left[start]) {
-		start--
-	}
-	left, right, maxEdits = left[start:], right[start:], maxEdits-1
 	leftFirst, leftRest := cutCharacter(left)
 	rightFirst, rightRest := cutCharacter(right)
-	if isWithinEdits(leftRest, rightRest, maxEdits) || isWithinEdits(leftRest, right, maxEdits) || isWithinEdits(left, rightRest, maxEdits) {
+	leftSecond, leftTail := cutCharacter(leftRest)
+	rightSecond, rightTail := cutCharacter(rightRest)
+	isSwap := leftFirst == rightSecond && leftSecond == rightFirst
+	if maxEdits == 1 { // The first and the last characters differ, so the edit covers all.
+		return len(leftRest)+len(rightRest) == 0 || (isSwap && len(leftTail)+len(rightTail) == 0)
+	}
+	if isWithinEdits(leftRest, rightRest, maxEdits-1) || isWithinEdits(leftRest, right, maxEdits-1) || isWithinEdits(left, rightRest, maxEdits-1) {
 		return true
 	}
-	leftSecond, leftRest := cutCharacter(leftRest)
-	rightSecond, rightRest := cutCharacter(rightRest)
-	return leftFirst == rightSecond && leftSecond == rightFirst && isWithinEdits(leftRest, rightRest, maxEdits)
+	return isSwap && isWithinEdits(leftTail, rightTail, maxEdits-1)
+}
+
+// trimCommonEnds removes the characters that both spellings start with, and then those that both end with.
+func trimCommonEnds(left, right []byte) (_, _ []byte) {
+	start, sharedLength := 0, min(len(left), len(right))
+	for start < sharedLength && left[start] == right[start] {
+		start++
+	}
+	for start < sharedLength && !utf8.RuneStart(left[start]) {
+		start--
+	}
+	trimmedCount := 0
+	for trimmedCount < sharedLength-start && left[len(left)-1-trimmedCount] == right[len(right)-1-trimmedCount] {
+		trimmedCount++
+	}
+	for trimmedCount > 0 && !utf8.RuneStart(left[len(left)-trimmedCount]) {
+		trimmedCount--
+	}
+	return left[start : len(left)-trimmedCount], right[start : len(right)-trimmedCount]
 }
 
 // cutCharacter returns utf8.RuneError for an empty spelling. Normalized text never has that character.

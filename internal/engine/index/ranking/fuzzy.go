@@ -63,7 +63,14 @@ func (b *build) extendVocabulary(parts []*buildPart) vocabulary.Vocabulary {
 	for _, part := range parts {
 		words, part.words = append(words, part.words...), nil
 	}
-	return b.View().Vocabulary.Extend(words, func(spelling []byte) bool { return next.hasTerm(entity.WordKey(b.store.Secret, spelling)) })
+	return b.View().Vocabulary.Extend(words, countEntries(next.Segments), func(spelling []byte) bool { return next.hasTerm(entity.WordKey(b.store.Secret, spelling)) })
+}
+
+func countEntries(segments []*Segment) (entryCount int) {
+	for _, segment := range segments {
+		entryCount += segment.Len()
+	}
+	return entryCount
 }
 
 // prefixKeys holds the keys of a word's indexed prefixes, or 0 for one that is longer than the word.

@@ -44,7 +44,9 @@ func (w *wordSaver) saveWords(writer *blockfile.Writer, source *Segment, current
 // loadVocabulary returns the vocabulary of the words that were saved with segments.
 func (r *Ranking) loadVocabulary(reader *blockfile.Reader, segments []SavedSegment) (loaded vocabulary.Vocabulary, _ error) {
 	var words [][]byte
+	entryCount := 0
 	for index := range segments {
+		entryCount += segments[index].Length
 		if len(segments[index].FuzzyFields) == 0 {
 			continue
 		}
@@ -61,5 +63,5 @@ func (r *Ranking) loadVocabulary(reader *blockfile.Reader, segments []SavedSegme
 			words = append(words, spelling)
 		}
 	}
-	return loaded.Extend(words, nil), nil
+	return loaded.Extend(words, entryCount, nil), nil
 }

@@ -13,36 +13,34 @@ import (
 )
 
 const (
-	// variantLength is the number of characters that are left of a sketch after two edits.
-	variantLength = text.SketchCharacters - 2
+	// maxRunLength bounds the words that one element of a bucket stands for, and so the work between two readings of the clock.
+	maxRunLength = 128
 	// variantsPerBucket trades the memory of bucketEnds against the unrelated sketches that a lookup reads.
-	variantsPerBucket = 16
+	variantsPerBucket = 8
 	// The limits of packedIndex and of entry.start, which leaves room for one more word.
 	maxLevelWords, maxLevelBytes = 1 << 24, 1 << 30
 )
 
-// level is a sorted list of words, with a hash table from their variants to their indexes.
-//
-// A variant is what remains of the first characters of a word after some are deleted. Two words that are within k edits share
-// a variant: deleting the edited characters from both, and one of each swapped pair, leaves the same characters.
-// Shortening all variants to variantLength keeps that true, and limits a word to 21.
+// level is a sorted list of words, with a hash table from the keys of variants.go to their indexes.
+// Consecutive words with one stem are a run, and only the first has the stem's variants.
 type level struct {
 	spellings []byte
-	entries   []entry // By index. One more element ends the last word.
+	entries   []entry // By index. One more element ends the last word, and has no stem.
 
+	scheme
 	multiplier uint64   // Random, so that chosen words do not share buckets.
 	bucketEnds []uint32 // In indexes. The first element is 0, and belongs to no bucket.
 	indexes    []packedIndex
 }
 
-// entry holds all that a lookup reads of most words that do not match.
+// entry holds all that a lookup reads of a word that does not match.
 type entry struct {
 	sketch     text.Sketch
 	characters text.CharacterSet
 	start      uint32 // In spellings.
 }
 
-// packedIndex is the index of a word. Those are two thirds of a level's memory.
+// packedIndex is the index of a word. With the fast scheme, those are two thirds of a level's memory.
 type packedIndex [3]byte
 
 func packIndex(index int) packedIndex {
@@ -52,12 +50,12 @@ func packIndex(index int) packedIndex {
 func (p packedIndex) unpack() uint32 { return uint32(p[0]) | uint32(p[1])<<8 | uint32(p[2])<<16 }
 
 // newLevel returns a level with as many of the first spellings as fit. They are distinct and ascending.
-func newLevel(spellings [][]byte, yielder *concurrency.Yielder) *level {
+func newLevel(spellings [][]byte, keys scheme, yielder *concurrency.Yielder) *level {
 	wordCount, spellingBytes := 0, 0
 	for ; wordCount < min(len(spellings), maxLevelWords) && spellingBytes < maxLevelBytes; wordCount++ {
 		spellingBytes += len(spellings[wordCount])
 	}
-	l := &level{spellings: make([]byte, 0, spellingBytes), entries: make([]entry, wordCount+1), multiplier: rand.Uint64() | 1}
+	l := &level{spellings: make([]byte, 0, spellingBytes), entries: make([]entry, wordCount+1), scheme: keys, multiplier: rand.Uint64() | 1}
 	for index, spelling := range spellings[:wordCount] {
 		l.entries[index] = entry{text.NewSketch(spelling), text.NewCharacterSet(spelling), uint32(len(l.spellings))}
 		l.spellings = append(l.spellings, spelling...)
@@ -72,12 +70,17 @@ func newLevel(spellings [][]byte, yielder *concurrency.Yielder) *level {
 func (l *level) fillBuckets(yielder *concurrency.Yielder) {
 	var variants []uint64
 	forEachWord := func(visit func(index int)) {
-		for index := range l.len() {
-			if text.MayBeTypoTarget(l.getSpelling(index)) {
-				variants = appendVariants(variants[:0], l.entries[index].sketch, 2)
+		for index, isRunIndexed := 0, false; index < l.len(); index++ {
+			spelling, sketch := l.getSpelling(index), l.entries[index].sketch
+			variants, isRunIndexed = variants[:0], isRunIndexed && !l.startsRun(uint32(index))
+			if text.MayBeTypoTarget(spelling) {
+				if !isRunIndexed {
+					variants, isRunIndexed = l.appendVariants(variants, sketch, l.stemEdits), true
+				}
+				variants = l.appendOwnEnding(variants, spelling, sketch)
 				visit(index)
 			}
-			yielder.Advance(len(variants))
+			yielder.Advance(1 + len(variants))
 		}
 	}
 	variantCount := 0
@@ -101,26 +104,9 @@ func (l *level) fillBuckets(yielder *concurrency.Yielder) {
 	})
 }
 
-// appendVariants appends the variants through which a word finds those within maxEdits. With 2, they include those by which any word finds it.
-func appendVariants(variants []uint64, sketch text.Sketch, maxEdits int) []uint64 {
-	length := min(sketch.Len(), variantLength+maxEdits)
-	characters := sketch.FirstCharacters(length)
-	if length > variantLength {
-		return appendDeletions(variants, characters, length, length-variantLength)
-	}
-	return appendDeletions(append(variants, characters), characters, length, 1)
-}
-
-// appendDeletions appends each result of deleting deletedCount of the first length characters.
-func appendDeletions(variants []uint64, characters uint64, length, deletedCount int) []uint64 {
-	if deletedCount == 0 {
-		return append(variants, characters)
-	}
-	for position := range length {
-		earlier := uint64(1)<<(8*position) - 1
-		variants = appendDeletions(variants, characters&earlier|characters>>8&^earlier, position, deletedCount-1)
-	}
-	return variants
+// startsRun reports whether the word at index, which is not 0, needs its own variants because it does not share those of the word before it.
+func (l *level) startsRun(index uint32) bool {
+	return index%maxRunLength == 0 || (l.entries[index].sketch^l.entries[index-1].sketch).FirstCharacters(l.stemLength) != 0
 }
 
 func (l *level) len() int { return len(l.entries) - 1 }
@@ -178,13 +164,35 @@ func (l *level) prefetchBuckets(variants []uint64) {
 	}
 }
 
-// appendCandidates appends those of indexes whose entries word may match.
-func (l *level) appendCandidates(candidates []uint32, indexes []packedIndex, word *text.Word) []uint32 {
+func (l *level) prefetchEntries(indexes []packedIndex) {
 	for _, index := range indexes {
 		prefetch.Line(&l.entries[index.unpack()])
 	}
+}
+
+func (e *entry) mayMatch(word *text.Word) bool {
+	return word.MayHaveCharacters(e.characters, e.sketch.Len()) && word.MayMatchWithTypos(e.sketch)
+}
+
+// appendRuns appends the words that word may match, from each of indexes to the end of its run. It also returns the number that it has read.
+func (l *level) appendRuns(candidates []uint32, indexes []packedIndex, word *text.Word) (_ []uint32, readCount int) {
+	l.prefetchEntries(indexes)
+	for _, first := range indexes {
+		for index, isInRun := first.unpack(), true; isInRun; index, isInRun = index+1, !l.startsRun(index+1) {
+			if l.entries[index].mayMatch(word) {
+				candidates = append(candidates, index)
+			}
+			readCount++
+		}
+	}
+	return candidates, readCount
+}
+
+// appendEndings appends those of indexes that word may match through sought.
+func (l *level) appendEndings(candidates []uint32, indexes []packedIndex, sought ending, word *text.Word) []uint32 {
+	l.prefetchEntries(indexes)
 	for _, index := range indexes {
-		if next := &l.entries[index.unpack()]; word.MayHaveCharacters(next.characters, next.sketch.Len()) && word.MayMatchWithTypos(next.sketch) {
+		if next := &l.entries[index.unpack()]; next.sketch&sought.mask == sought.characters && next.mayMatch(word) {
 			candidates = append(candidates, index.unpack())
 		}
 	}

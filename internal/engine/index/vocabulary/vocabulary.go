@@ -57,18 +57,21 @@ func (v Vocabulary) All() iter.Seq[[]byte] {
 }
 
 // Extend returns a vocabulary with added, which may have repeats and which it overwrites, and with
-// at least those of v's words for which isIndexed holds.
-func (v Vocabulary) Extend(added [][]byte, isIndexed func(spelling []byte) bool) Vocabulary {
+// at least those of v's words for which isIndexed holds. The words are those of entityCount entities, which bounds the memory for finding typos.
+func (v Vocabulary) Extend(added [][]byte, entityCount int, isIndexed func(spelling []byte) bool) Vocabulary {
 	var yielder concurrency.Yielder
 	added = slices.DeleteFunc(added, func(spelling []byte) bool {
 		yielder.Advance(16)
 		return slices.ContainsFunc(v.levels, func(known *level) bool { return known.contains(spelling) })
 	})
-	if len(added) == 0 {
-		return v
-	}
+	added = sortSpellings(added, &yielder)
+	keys, addedCount := chooseScheme(v.Len()+len(added), entityCount), len(added)
+	isOutgrown := func(known *level) bool { return known.scheme == compactScheme && keys == fastScheme }
 	levels := slices.Clone(v.levels)
-	for len(levels) > 0 && levels[len(levels)-1].len() < max(levelRatio*len(added), minLevelWords) {
+	isLastSmall := func() bool {
+		return len(added) > 0 && levels[len(levels)-1].len() < max(levelRatio*len(added), minLevelWords)
+	}
+	for len(levels) > 0 && (isLastSmall() || slices.ContainsFunc(levels, isOutgrown)) {
 		merged := levels[len(levels)-1]
 		for index := range merged.len() {
 			if spelling := merged.getSpelling(index); isIndexed(spelling) {
@@ -78,15 +81,23 @@ func (v Vocabulary) Extend(added [][]byte, isIndexed func(spelling []byte) bool)
 		}
 		levels = slices.Delete(levels, len(levels)-1, len(levels))
 	}
-	slices.SortFunc(added, func(a, b []byte) int {
-		yielder.Advance(1)
-		return bytes.Compare(a, b)
-	})
-	for added = slices.CompactFunc(added, bytes.Equal); len(added) > 0; {
-		built := newLevel(added, &yielder)
+	if len(added) > addedCount {
+		added = sortSpellings(added, &yielder)
+	}
+	for len(added) > 0 {
+		built := newLevel(added, keys, &yielder)
 		levels, added = append(levels, built), added[built.len():]
 	}
 	return Vocabulary{levels}
+}
+
+// sortSpellings also removes the repeats.
+func sortSpellings(spellings [][]byte, yielder *concurrency.Yielder) [][]byte {
+	slices.SortFunc(spellings, func(a, b []byte) int {
+		yielder.Advance(1)
+		return bytes.Compare(a, b)
+	})
+	return slices.CompactFunc(spellings, bytes.Equal)
 }
 
 // VisitCompletions passes the words that start with prefix to visit. If there are more than maxCount, it passes none and returns false.
@@ -110,27 +121,22 @@ func (v Vocabulary) VisitCompletions(prefix []byte, maxCount int, visit func(spe
 // TypoFinder holds the reusable memory of VisitTypos. Its zero value is ready.
 type TypoFinder struct {
 	variants   []uint64
+	endings    []ending
 	candidates []uint32
 }
+
+// The estimated costs of testing an entry and a spelling, and the number of each between two reports of them.
+const entryNanoseconds, spellingNanoseconds, entryBatchLength, spellingBatchLength = 3, 80, 256, 64
 
 // VisitTypos passes all other words that word matches with typos to visit. It reports its estimated work
 // to chargeTime, and stops early once that returns true.
 func (f *TypoFinder) VisitTypos(v Vocabulary, word *text.Word, chargeTime func(nanoseconds int) (hasExpired bool), visit func(spelling []byte)) {
-	const sketchNanoseconds, spellingNanoseconds, batchLength = 5, 80, 1024
-	f.variants = appendVariants(f.variants[:0], word.Sketch, word.MaxEdits)
 	for _, level := range v.levels {
-		f.candidates = f.candidates[:0]
-		level.prefetchBuckets(f.variants)
-		for _, variant := range f.variants {
-			for batch := range slices.Chunk(level.findBucket(variant), batchLength) {
-				f.candidates = level.appendCandidates(f.candidates, batch, word)
-				if chargeTime(len(batch) * sketchNanoseconds) {
-					return
-				}
-			}
+		if !f.findCandidates(level, word, chargeTime) {
+			return
 		}
 		slices.Sort(f.candidates)
-		for batch := range slices.Chunk(slices.Compact(f.candidates), batchLength/16) {
+		for batch := range slices.Chunk(slices.Compact(f.candidates), spellingBatchLength) {
 			level.prefetchSpellings(batch)
 			for _, index := range batch {
 				if spelling := level.getSpelling(int(index)); word.MatchesWithTypos(spelling) && !bytes.Equal(spelling, word.Spelling) {
@@ -142,4 +148,27 @@ func (f *TypoFinder) VisitTypos(v Vocabulary, word *text.Word, chargeTime func(n
 			}
 		}
 	}
+}
+
+// findCandidates sets candidates to the indexes of the words of searched that word may match, with repeats. It returns false if time has run out.
+func (f *TypoFinder) findCandidates(searched *level, word *text.Word, chargeTime func(nanoseconds int) (hasExpired bool)) bool {
+	f.variants, f.endings = searched.appendLookupVariants(f.variants[:0], word), searched.appendLookupEndings(f.endings[:0], word)
+	f.candidates = f.candidates[:0]
+	searched.prefetchBuckets(f.variants)
+	for _, variant := range f.variants {
+		for batch := range slices.Chunk(searched.findBucket(variant), entryBatchLength) {
+			var readCount int
+			if f.candidates, readCount = searched.appendRuns(f.candidates, batch, word); chargeTime(readCount * entryNanoseconds) {
+				return false
+			}
+		}
+	}
+	for _, sought := range f.endings {
+		for batch := range slices.Chunk(searched.findBucket(sought.key), entryBatchLength) {
+			if f.candidates = searched.appendEndings(f.candidates, batch, sought, word); chargeTime(len(batch) * entryNanoseconds) {
+				return false
+			}
+		}
+	}
+	return true
 }

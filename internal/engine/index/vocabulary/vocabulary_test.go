@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/feeddb/feeddb/api"
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 	"github.com/feeddb/feeddb/internal/engine/text"
 	"github.com/feeddb/feeddb/internal/lab/textmatch"
 	"github.com/feeddb/feeddb/internal/lab/workload"
@@ -24,6 +25,12 @@ func drawWord(random *rand.Rand) string {
 }
 
 func TestExpansionsEqualBruteForce(t *testing.T) {
+	for _, entityCount := range []int{1, 100_000} {
+		t.Run(fmt.Sprint("entityCount=", entityCount), func(t *testing.T) { checkExpansions(t, entityCount) })
+	}
+}
+
+func checkExpansions(t *testing.T, entityCount int) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var known Vocabulary
 	var words []string
@@ -33,7 +40,7 @@ func TestExpansionsEqualBruteForce(t *testing.T) {
 			word := drawWord(random)
 			words, added = append(words, word), append(added, []byte(word))
 		}
-		known = known.Extend(added, func([]byte) bool { return true })
+		known = known.Extend(added, entityCount, func([]byte) bool { return true })
 	}
 	words = slices.Compact(slices.Sorted(slices.Values(words)))
 	if known.Len() != len(words) || len(known.levels) < 2 {
@@ -81,7 +88,7 @@ func TestWordsThatAreNoLongerIndexedStayABoundedShare(t *testing.T) {
 			added = append(added, fmt.Appendf(nil, "%06d", number))
 		}
 		firstIndexed := fmt.Sprintf("%06d", end-indexedCount)
-		if known = known.Extend(added, func(spelling []byte) bool { return string(spelling) >= firstIndexed }); known.Len() > indexedCount*3/2 {
+		if known = known.Extend(added, indexedCount, func(spelling []byte) bool { return string(spelling) >= firstIndexed }); known.Len() > indexedCount*3/2 {
 			t.Fatalf("after %d words the vocabulary has %d, expected at most %d", end, known.Len(), indexedCount*3/2)
 		}
 	}
@@ -97,27 +104,41 @@ func listOpenWords(t testing.TB, itemCount int) (words [][]byte) {
 		caption := generator.Caption(item, workload.Original)
 		words = append(words, bytes.Fields(workload.AppendCaption(nil, 0, caption.Values()))...)
 	}
-	slices.SortFunc(words, bytes.Compare)
-	return slices.CompactFunc(words, bytes.Equal)
+	return sortSpellings(words, new(concurrency.Yielder))
+}
+
+func TestSchemeFollowsTheEntitiesForEachWord(t *testing.T) {
+	words, isIndexed := listOpenWords(t, 20_000), func([]byte) bool { return true }
+	small := Vocabulary{}.Extend(slices.Clone(words), len(words), isIndexed)
+	large := small.Extend(nil, minFastEntities*len(words), isIndexed)
+	if large.Len() != len(words) || large.levels[0].scheme != fastScheme {
+		t.Errorf("with more entities there are %d words with the scheme %v, expected %d and %v", large.Len(), large.levels[0].scheme, len(words), fastScheme)
+	}
+	if 2*small.SizeBytes() > large.SizeBytes() {
+		t.Errorf("with as many words as entities the vocabulary takes %d bytes, expected at most half of %d", small.SizeBytes(), large.SizeBytes())
+	}
 }
 
 func BenchmarkVisitTypos(b *testing.B) {
-	words := listOpenWords(b, 312_000)
-	known := Vocabulary{}.Extend(slices.Clone(words), nil)
-	for maxEdits := 1; maxEdits <= 2; maxEdits++ {
-		b.Run(fmt.Sprint("edits=", maxEdits), func(b *testing.B) {
-			var analyzer text.Analyzer
-			var query text.WordQuery
-			var finder TypoFinder
-			foundCount := 0
-			for random := rand.New(rand.NewPCG(1, 2)); b.Loop(); {
-				for query.Words = query.Words[:0]; len(query.Words) == 0 || query.Words[0].MaxEdits != maxEdits; {
-					analyzer.ParseWords(shard.Secret{}, &query, words[random.IntN(len(words))], text.Tolerance{Typos: true})
+	const itemCount = 312_000
+	words := listOpenWords(b, itemCount)
+	for _, entityCount := range []int{itemCount, 100 * itemCount} {
+		known := Vocabulary{}.Extend(slices.Clone(words), entityCount, nil)
+		for maxEdits := 1; maxEdits <= 2; maxEdits++ {
+			b.Run(fmt.Sprintf("stem=%d/edits=%d", known.levels[0].stemLength, maxEdits), func(b *testing.B) {
+				var analyzer text.Analyzer
+				var query text.WordQuery
+				var finder TypoFinder
+				foundCount := 0
+				for random := rand.New(rand.NewPCG(1, 2)); b.Loop(); {
+					for query.Words = query.Words[:0]; len(query.Words) == 0 || query.Words[0].MaxEdits != maxEdits; {
+						analyzer.ParseWords(shard.Secret{}, &query, words[random.IntN(len(words))], text.Tolerance{Typos: true})
+					}
+					finder.VisitTypos(known, &query.Words[0], func(int) bool { return false }, func([]byte) { foundCount++ })
 				}
-				finder.VisitTypos(known, &query.Words[0], func(int) bool { return false }, func([]byte) { foundCount++ })
-			}
-			b.ReportMetric(float64(foundCount)/float64(b.N), "typos")
-			b.ReportMetric(float64(known.SizeBytes())/float64(known.Len()), "B/word")
-		})
+				b.ReportMetric(float64(foundCount)/float64(b.N), "typos")
+				b.ReportMetric(float64(known.SizeBytes())/float64(known.Len()), "B/word")
+			})
+		}
 	}
 }
