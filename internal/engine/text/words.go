@@ -12,7 +12,7 @@ import (
 const (
 	MinPrefixLetters  = 2
 	minOneEditLetters = 4
-	minTwoEditLetters = 8
+	MinTwoEditLetters = 8
 	// maxTypoWords is the number of words, at the start of a query, that can match with typos.
 	maxTypoWords = 10
 )
@@ -52,7 +52,7 @@ func (w *Word) computeMaxEdits() int {
 		return 0
 	}
 	switch letterCount := countLetters(w.Spelling); {
-	case letterCount >= minTwoEditLetters:
+	case letterCount >= MinTwoEditLetters:
 		return 2
 	case letterCount >= minOneEditLetters:
 		return 1

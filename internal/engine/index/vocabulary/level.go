@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"unsafe"
 
@@ -16,21 +17,23 @@ const (
 	// maxRunLength bounds the words that one element of a bucket stands for, and so the work between two readings of the clock.
 	maxRunLength = 128
 	// variantsPerBucket trades the memory of bucketEnds against the unrelated sketches that a lookup reads.
-	variantsPerBucket = 8
+	variantsPerBucket = 16
 	// The limits of packedIndex and of entry.start, which leaves room for one more word.
 	maxLevelWords, maxLevelBytes = 1 << 24, 1 << 30
 )
 
-// level is a sorted list of words, with a hash table from the keys of variants.go to their indexes.
-// Consecutive words with one stem are a run, and only the first has the stem's variants.
+// level is a sorted list of words, with a hash table from the variants of their stems to their indexes.
+// With compactScheme, consecutive words with one stem are a run, and only the first has the stem's variants.
 type level struct {
 	spellings []byte
-	entries   []entry // By index. One more element ends the last word, and has no stem.
+	entries   []entry // By index. One more element ends the last word.
 
 	scheme
-	multiplier uint64   // Random, so that chosen words do not share buckets.
-	bucketEnds []uint32 // In indexes. The first element is 0, and belongs to no bucket.
-	indexes    []packedIndex
+	meanRunLength int
+	multiplier    uint64   // Random, so that chosen words do not share buckets.
+	bucketEnds    []uint32 // In indexes. The first element is 0, and belongs to no bucket.
+	indexes       []packedIndex
+	endings       endingTable // Empty with fastScheme.
 }
 
 // entry holds all that a lookup reads of a word that does not match.
@@ -63,30 +66,29 @@ func newLevel(spellings [][]byte, keys scheme, yielder *concurrency.Yielder) *le
 	}
 	l.entries[wordCount].start = uint32(len(l.spellings))
 	l.fillBuckets(yielder)
+	if keys == compactScheme {
+		l.endings = newEndingTable(l, yielder)
+	}
 	return l
 }
 
 // fillBuckets is a counting sort of the variants.
 func (l *level) fillBuckets(yielder *concurrency.Yielder) {
 	var variants []uint64
-	forEachWord := func(visit func(index int)) {
-		for index, isRunIndexed := 0, false; index < l.len(); index++ {
-			spelling, sketch := l.getSpelling(index), l.entries[index].sketch
-			variants, isRunIndexed = variants[:0], isRunIndexed && !l.startsRun(uint32(index))
-			if text.MayBeTypoTarget(spelling) {
-				if !isRunIndexed {
-					variants, isRunIndexed = l.appendVariants(variants, sketch, l.stemEdits), true
-				}
-				variants = l.appendOwnEnding(variants, spelling, sketch)
+	forEachRun := func(visit func(index int)) {
+		for index, isIndexed := 0, false; index < l.len(); index++ {
+			if isIndexed = isIndexed && !l.startsRun(uint32(index)); !isIndexed && text.MayBeTypoTarget(l.getSpelling(index)) {
+				variants, isIndexed = l.appendVariants(variants[:0], l.entries[index].sketch, l.stemEdits), true
 				visit(index)
 			}
 			yielder.Advance(1 + len(variants))
 		}
 	}
-	variantCount := 0
-	forEachWord(func(int) { variantCount += len(variants) })
+	variantCount, runCount := 0, 0
+	forEachRun(func(int) { variantCount, runCount = variantCount+len(variants), runCount+1 })
+	l.meanRunLength = min(l.len()/max(runCount, 1), maxRunLength)
 	l.bucketEnds, l.indexes = make([]uint32, 2+variantCount/variantsPerBucket), make([]packedIndex, variantCount)
-	forEachWord(func(int) {
+	forEachRun(func(int) {
 		for _, variant := range variants {
 			l.bucketEnds[l.findBucketNumber(variant)]++
 		}
@@ -95,7 +97,7 @@ func (l *level) fillBuckets(yielder *concurrency.Yielder) {
 	for number, count := range l.bucketEnds {
 		l.bucketEnds[number], start = start, start+count
 	}
-	forEachWord(func(index int) {
+	forEachRun(func(index int) {
 		for _, variant := range variants {
 			end := &l.bucketEnds[l.findBucketNumber(variant)]
 			l.indexes[*end] = packIndex(index)
@@ -106,13 +108,13 @@ func (l *level) fillBuckets(yielder *concurrency.Yielder) {
 
 // startsRun reports whether the word at index, which is not 0, needs its own variants because it does not share those of the word before it.
 func (l *level) startsRun(index uint32) bool {
-	return index%maxRunLength == 0 || (l.entries[index].sketch^l.entries[index-1].sketch).FirstCharacters(l.stemLength) != 0
+	return l.scheme == fastScheme || index%maxRunLength == 0 || (l.entries[index].sketch^l.entries[index-1].sketch).FirstCharacters(l.stemLength) != 0
 }
 
 func (l *level) len() int { return len(l.entries) - 1 }
 
 func (l *level) measureSize() int {
-	return len(l.spellings) + int(unsafe.Sizeof(entry{}))*l.len() + 4*len(l.bucketEnds) + len(packedIndex{})*len(l.indexes)
+	return len(l.spellings) + int(unsafe.Sizeof(entry{}))*l.len() + 4*len(l.bucketEnds) + len(packedIndex{})*len(l.indexes) + l.endings.measureSize()
 }
 
 func (l *level) getSpelling(index int) []byte {
@@ -170,29 +172,47 @@ func (l *level) prefetchEntries(indexes []packedIndex) {
 	}
 }
 
-func (e *entry) mayMatch(word *text.Word) bool {
-	return word.MayHaveCharacters(e.characters, e.sketch.Len()) && word.MayMatchWithTypos(e.sketch)
+// appendRunStarts appends those of indexes whose stems have variant.
+func (l *level) appendRunStarts(starts []uint32, indexes []packedIndex, variant uint64) []uint32 {
+	var memory [32]uint64
+	l.prefetchEntries(indexes)
+	for _, index := range indexes {
+		if slices.Contains(l.appendVariants(memory[:0], l.entries[index.unpack()].sketch, l.stemEdits), variant) {
+			starts = append(starts, index.unpack())
+		}
+	}
+	return starts
 }
 
-// appendRuns appends the words that word may match, from each of indexes to the end of its run. It also returns the number that it has read.
-func (l *level) appendRuns(candidates []uint32, indexes []packedIndex, word *text.Word) (_ []uint32, readCount int) {
-	l.prefetchEntries(indexes)
-	for _, first := range indexes {
-		for index, isInRun := first.unpack(), true; isInRun; index, isInRun = index+1, !l.startsRun(index+1) {
-			if l.entries[index].mayMatch(word) {
-				candidates = append(candidates, index)
-			}
-			readCount++
+func (l *level) prefetchRun(start uint32) {
+	prefetch.Slice(l.entries[start:min(int(start)+l.meanRunLength, len(l.entries))])
+}
+
+// appendRun appends the words that word may match, from start to the end of its run. It also returns the number of those that it has read.
+func (l *level) appendRun(candidates []uint32, start uint32, word *text.Word) (_ []uint32, readCount int) {
+	entries := l.entries[start:min(int(start/maxRunLength+1)*maxRunLength, l.len())]
+	first, stemMask := entries[0].sketch, text.Sketch(1)<<(8*l.stemLength)-1
+	var passed [maxRunLength]uint8
+	passedCount := 0
+	for ; readCount < len(entries) && (entries[readCount].sketch^first)&stemMask == 0; readCount++ {
+		passed[passedCount%maxRunLength] = uint8(readCount)
+		if next := &entries[readCount]; word.MayHaveCharacters(next.characters, next.sketch.Len()) { // It compiles without a branch.
+			passedCount++
+		}
+	}
+	for _, offset := range passed[:passedCount] {
+		if word.MayMatchWithTypos(entries[offset].sketch) {
+			candidates = append(candidates, start+uint32(offset))
 		}
 	}
 	return candidates, readCount
 }
 
-// appendEndings appends those of indexes that word may match through sought.
-func (l *level) appendEndings(candidates []uint32, indexes []packedIndex, sought ending, word *text.Word) []uint32 {
+// appendWords appends those of indexes that word may match.
+func (l *level) appendWords(candidates []uint32, indexes []packedIndex, word *text.Word) []uint32 {
 	l.prefetchEntries(indexes)
 	for _, index := range indexes {
-		if next := &l.entries[index.unpack()]; next.sketch&sought.mask == sought.characters && next.mayMatch(word) {
+		if next := &l.entries[index.unpack()]; word.MayHaveCharacters(next.characters, next.sketch.Len()) && word.MayMatchWithTypos(next.sketch) {
 			candidates = append(candidates, index.unpack())
 		}
 	}

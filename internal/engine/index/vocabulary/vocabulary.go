@@ -120,17 +120,22 @@ func (v Vocabulary) VisitCompletions(prefix []byte, maxCount int, visit func(spe
 
 // TypoFinder holds the reusable memory of VisitTypos. Its zero value is ready.
 type TypoFinder struct {
-	variants   []uint64
-	endings    []ending
-	candidates []uint32
+	variants              []uint64
+	runStarts, candidates []uint32
 }
 
-// The estimated costs of testing an entry and a spelling, and the number of each between two reports of them.
-const entryNanoseconds, spellingNanoseconds, entryBatchLength, spellingBatchLength = 3, 80, 256, 64
+const (
+	// The estimated costs of testing an entry, a stem and a spelling.
+	entryNanoseconds, stemNanoseconds, spellingNanoseconds = 3, 20, 80
+	// The numbers of entries and of spellings between two reports of their cost.
+	entryBatchLength, spellingBatchLength = 256, 64
+)
+
+type chargeFunc = func(nanoseconds int) (hasExpired bool)
 
 // VisitTypos passes all other words that word matches with typos to visit. It reports its estimated work
 // to chargeTime, and stops early once that returns true.
-func (f *TypoFinder) VisitTypos(v Vocabulary, word *text.Word, chargeTime func(nanoseconds int) (hasExpired bool), visit func(spelling []byte)) {
+func (f *TypoFinder) VisitTypos(v Vocabulary, word *text.Word, chargeTime chargeFunc, visit func(spelling []byte)) {
 	for _, level := range v.levels {
 		if !f.findCandidates(level, word, chargeTime) {
 			return
@@ -151,23 +156,57 @@ func (f *TypoFinder) VisitTypos(v Vocabulary, word *text.Word, chargeTime func(n
 }
 
 // findCandidates sets candidates to the indexes of the words of searched that word may match, with repeats. It returns false if time has run out.
-func (f *TypoFinder) findCandidates(searched *level, word *text.Word, chargeTime func(nanoseconds int) (hasExpired bool)) bool {
-	f.variants, f.endings = searched.appendLookupVariants(f.variants[:0], word), searched.appendLookupEndings(f.endings[:0], word)
-	f.candidates = f.candidates[:0]
+func (f *TypoFinder) findCandidates(searched *level, word *text.Word, chargeTime chargeFunc) bool {
+	f.variants, f.candidates = searched.appendLookupVariants(f.variants[:0], word), f.candidates[:0]
 	searched.prefetchBuckets(f.variants)
+	if searched.scheme == compactScheme {
+		return f.readRuns(searched, word, chargeTime) && f.readEndings(searched, word, chargeTime)
+	}
+	return !slices.ContainsFunc(f.variants, func(variant uint64) bool {
+		return !f.readWords(searched, searched.findBucket(variant), word, chargeTime)
+	})
+}
+
+func (f *TypoFinder) readWords(searched *level, indexes []packedIndex, word *text.Word, chargeTime chargeFunc) bool {
+	for batch := range slices.Chunk(indexes, entryBatchLength) {
+		if f.candidates = searched.appendWords(f.candidates, batch, word); chargeTime(len(batch) * entryNanoseconds) {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *TypoFinder) readRuns(searched *level, word *text.Word, chargeTime chargeFunc) bool {
+	const prefetchDistance = 4
+	f.runStarts = f.runStarts[:0]
 	for _, variant := range f.variants {
 		for batch := range slices.Chunk(searched.findBucket(variant), entryBatchLength) {
-			var readCount int
-			if f.candidates, readCount = searched.appendRuns(f.candidates, batch, word); chargeTime(readCount * entryNanoseconds) {
+			if f.runStarts = searched.appendRunStarts(f.runStarts, batch, variant); chargeTime(len(batch) * stemNanoseconds) {
 				return false
 			}
 		}
 	}
-	for _, sought := range f.endings {
-		for batch := range slices.Chunk(searched.findBucket(sought.key), entryBatchLength) {
-			if f.candidates = searched.appendEndings(f.candidates, batch, sought, word); chargeTime(len(batch) * entryNanoseconds) {
-				return false
-			}
+	slices.Sort(f.runStarts)
+	starts := slices.Compact(f.runStarts)
+	for index, start := range starts {
+		searched.prefetchRun(starts[min(index+prefetchDistance, len(starts)-1)])
+		var readCount int
+		if f.candidates, readCount = searched.appendRun(f.candidates, start, word); chargeTime(readCount * entryNanoseconds) {
+			return false
+		}
+	}
+	return true
+}
+
+// readEndings adds the words that have two edits in their stems.
+func (f *TypoFinder) readEndings(searched *level, word *text.Word, chargeTime chargeFunc) bool {
+	if word.MaxEdits <= searched.stemEdits {
+		return true
+	}
+	suffix := word.Spelling[len(text.CutPrefix(word.Spelling, searched.stemLength)):]
+	for length := word.Sketch.Len() - word.MaxEdits; length <= word.Sketch.Len()+word.MaxEdits; length++ {
+		if !f.readWords(searched, searched.endings.findWords(suffix, length), word, chargeTime) {
+			return false
 		}
 	}
 	return true
