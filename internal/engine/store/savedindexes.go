@@ -26,8 +26,10 @@ const (
 	// and at least half of defaultMinSavedEntities, which a start replays in about 2 s of processor time.
 	imageCostDivisor = 16
 	// The pause after a save is savePauseFactor times its duration, and at least minSavePause. That also follows a discard.
-	savePauseFactor = 4
-	minSavePause    = 15 * time.Second
+	// A save that the throttle has slowed has spread its cost already, so the pause ends once images average meanSaveBytesPerSecond.
+	meanSaveBytesPerSecond = 16 << 20
+	savePauseFactor        = 4
+	minSavePause           = 15 * time.Second
 	// A flood of writes has ended once the deltas of the last floodWindow, which holds a checkpoint, have under a quarter of the due cost.
 	floodWindow = 50 * time.Second
 	// A store that gains minImportRate entities a second over an importSampleInterval is importing, and saves no image for importPause.
@@ -201,17 +203,24 @@ func (x *savedIndexes) maintain() error {
 	return x.replaceImage()
 }
 
+// computeSavePause returns the pause after a successful save. It may be negative.
+func computeSavePause(duration time.Duration, sizeBytes int64) time.Duration {
+	return min(savePauseFactor*duration, time.Duration(sizeBytes/meanSaveBytesPerSecond)*time.Second-duration)
+}
+
 // replaceImage returns once no file is older than the call. It leaves none if it cannot save. The caller holds saveMutex.
 func (x *savedIndexes) replaceImage() error {
 	start := time.Now()
 	err := x.saveImage()
-	defer func() { x.postponeSave(savePauseFactor * time.Since(start)) }()
+	duration := time.Since(start)
 	if err == nil {
+		x.postponeSave(computeSavePause(duration, x.sizeBytes.Load()))
 		x.store.metrics.indexSaveCount.Add(1)
-		x.store.options.Logger.Info("saved the indexes", "size_bytes", x.sizeBytes.Load(), "duration", time.Since(start))
+		x.store.options.Logger.Info("saved the indexes", "size_bytes", x.sizeBytes.Load(), "duration", duration)
 		return nil
 	}
-	if stopErr := x.store.Err(); stopErr != nil { // The previous image is still valid.
+	defer x.postponeSave(savePauseFactor * duration) // After discard, which sets a shorter pause.
+	if stopErr := x.store.Err(); stopErr != nil {    // The previous image is still valid.
 		return stopErr
 	}
 	level := slog.LevelWarn

@@ -543,3 +543,12 @@ func TestPauseBetweenSavesEndsOnlyAfterAFlood(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowSaveDoesNotLengthenThePause(t *testing.T) {
+	const sizeBytes = 600 * meanSaveBytesPerSecond
+	for duration, expected := range map[time.Duration]time.Duration{time.Minute: 4 * time.Minute, 2 * time.Minute: 8 * time.Minute, 8 * time.Minute: 2 * time.Minute} {
+		if actual := computeSavePause(duration, sizeBytes); actual != expected {
+			t.Errorf("the pause after a save of %v is %v, expected %v", duration, actual, expected)
+		}
+	}
+}
