@@ -74,14 +74,15 @@ func (t *Throttle) SuspendFor(duration time.Duration) {
 	}
 }
 
-func (t *Throttle) isSuspended() bool {
+// IsSuspended reports whether the limit is lifted.
+func (t *Throttle) IsSuspended() bool {
 	until := t.suspendedUntil.Load()
 	return t.suspensionCount.Load() > 0 || until != 0 && int64(time.Since(processStart)) < until
 }
 
 // ComputePause returns the pause that follows busyTime of work.
 func (t *Throttle) ComputePause(busyTime time.Duration) time.Duration {
-	if t.isSuspended() {
+	if t.IsSuspended() {
 		return 0
 	}
 	chargedTime := min(busyTime, max(t.MaxChargedTime, t.SliceTime))
@@ -112,7 +113,7 @@ func (t *Throttle) EndSlice(slice *Slice) {
 
 func (t *Throttle) choosePause(busyTime time.Duration, isContended bool) time.Duration {
 	switch {
-	case isContended && !t.isSuspended():
+	case isContended && !t.IsSuspended():
 		return t.ComputePause(busyTime) + t.ContendedPause
 	case t.UsesIdleTime:
 		return 0

@@ -35,7 +35,8 @@ type checkpointer struct {
 	checkpointMutex              sync.Mutex      // Serializes every change to database.
 	packGate                     sync.RWMutex    // Read-locked while a pack is applied, and locked while shards are frozen.
 	savedCatalog                 *schema.Catalog // Guarded by checkpointMutex.
-	bufferedBytes                atomic.Int64    // Of the active and frozen changes of all shards.
+	compactionDelay              compactionDelay
+	bufferedBytes                atomic.Int64 // Of the active and frozen changes of all shards.
 	checkpointSignal, idleSignal chan struct{}
 	sweepSignal                  chan struct{}
 }
@@ -128,9 +129,6 @@ func (c *checkpointer) checkpointShards(shards []*shardState) (err error) {
 	}
 	if err != nil {
 		return fmt.Errorf("checkpoint: %w", err)
-	}
-	if excess := c.tableStore.database.Metrics().Levels[0].Sublevels - maxThrottledSublevels; excess > 0 {
-		c.throttle.SuspendFor(time.Duration(excess) * suspensionTime)
 	}
 	concurrency.TrySend(c.sweepSignal)
 	return nil
@@ -228,6 +226,11 @@ func (c *checkpointer) writeCheckpoint(frozen []*frozenChanges) error {
 	if err := c.saveCatalog(); err != nil {
 		return err
 	}
+	var savedBytes int64
+	for _, changes := range frozen {
+		savedBytes += changes.countedBytes
+	}
+	c.paceCompactions(savedBytes)
 	return c.tableStore.ingestTables(writers...)
 }
 

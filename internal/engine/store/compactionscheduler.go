@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/feeddb/feeddb/internal/base/concurrency"
@@ -10,19 +11,52 @@ import (
 
 // compactionScheduler runs as many compactions as Pebble's own scheduler, but none before start. pebble.Open would
 // wait for the end of one that it has begun, which can take 20 s, and loading the indexes needs every processor.
+// It also starts none during a delay (see compactionDelay).
 type compactionScheduler struct {
 	database pebble.DBForCompaction
 	signal   chan struct{} // Another compaction may be allowed.
 	stop     context.CancelFunc
 	granter  sync.WaitGroup
 
-	mutex        sync.Mutex // Guards the fields below. It follows Pebble's mutexes.
-	isStarted    bool
-	runningCount int
+	mutex           sync.Mutex // Guards the fields below. It follows Pebble's mutexes.
+	isStarted       bool
+	runningCount    int
+	delayEnd        time.Time
+	delayTimer      *time.Timer // Signals at delayEnd.
+	suspensionCount int         // Of the callers of suspendDelay that have not resumed it.
 }
 
 func newCompactionScheduler() *compactionScheduler {
-	return &compactionScheduler{signal: make(chan struct{}, 1), stop: func() {}}
+	c := &compactionScheduler{signal: make(chan struct{}, 1), stop: func() {}}
+	c.delayTimer = time.AfterFunc(0, c.UpdateGetAllowedWithoutPermission)
+	return c
+}
+
+// setDelay replaces the delay. 0 ends it.
+func (c *compactionScheduler) setDelay(delay time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now := time.Now(); delay > 0 || now.Before(c.delayEnd) {
+		c.delayEnd = now.Add(delay)
+		c.delayTimer.Reset(delay)
+	}
+}
+
+// suspendDelay ignores any delay until resume is called, for a caller that waits for a compaction.
+func (c *compactionScheduler) suspendDelay() (resume func()) {
+	c.addSuspensions(1)
+	return func() { c.addSuspensions(-1) }
+}
+
+func (c *compactionScheduler) addSuspensions(count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.suspensionCount += count
+	concurrency.TrySend(c.signal)
+}
+
+func (c *compactionScheduler) isDelayed() bool {
+	return c.suspensionCount == 0 && time.Now().Before(c.delayEnd)
 }
 
 func (c *compactionScheduler) start() {
@@ -57,7 +91,7 @@ func (c *compactionScheduler) grantWaitingCompactions() {
 func (c *compactionScheduler) tryReserve() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isStarted || c.runningCount >= c.database.GetAllowedWithoutPermission() {
+	if !c.isStarted || c.isDelayed() || c.runningCount >= c.database.GetAllowedWithoutPermission() {
 		return false
 	}
 	c.runningCount++
@@ -76,6 +110,7 @@ func (c *compactionScheduler) Register(_ int, database pebble.DBForCompaction) {
 
 func (c *compactionScheduler) Unregister() {
 	c.stop()
+	c.delayTimer.Stop()
 	c.granter.Wait()
 }
 

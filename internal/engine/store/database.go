@@ -38,17 +38,15 @@ func newMalformedError(format string, arguments ...any) error {
 func (t *tableStore) newDatabaseConfig() *pebble.Options {
 	logger := pebbleLogger{t.options.Logger}
 	config := &pebble.Options{
-		FS:                  fileSystem{t.options.FS, t},
-		FormatMajorVersion:  pebble.FormatValueSeparation,
-		DisableWAL:          true,
-		MemTableSize:        256 << 10, // Nothing is written to it.
-		CacheSize:           t.options.BlockCacheBytes,
-		Merger:              &pebble.Merger{Name: "feeddb", Merge: newValueMerger},
-		Logger:              logger,
-		MaxManifestFileSize: 1, // See replaceManifest.
-		// Every checkpoint overlaps the whole base level, so each compaction out of L0 rewrites
-		// that level. This threshold lets four checkpoints share one rewrite.
-		L0CompactionThreshold:      8,
+		FS:                         fileSystem{t.options.FS, t},
+		FormatMajorVersion:         pebble.FormatValueSeparation,
+		DisableWAL:                 true,
+		MemTableSize:               256 << 10, // Nothing is written to it.
+		CacheSize:                  t.options.BlockCacheBytes,
+		Merger:                     &pebble.Merger{Name: "feeddb", Merge: newValueMerger},
+		Logger:                     logger,
+		MaxManifestFileSize:        1,                  // See replaceManifest.
+		L0CompactionThreshold:      2 * usualSublevels, // See compactionDelay.
 		LBaseMaxBytes:              4 * t.options.WriteBufferBytes,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
 		EventListener: &pebble.EventListener{

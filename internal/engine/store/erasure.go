@@ -199,5 +199,6 @@ func (e *eraser) rewriteTables(span keySpan) error {
 	if err != nil {
 		return err
 	}
+	defer e.tableStore.compactions.suspendDelay()()
 	return e.tableStore.database.Compact(e.backgroundContext, span.first, span.last, false)
 }

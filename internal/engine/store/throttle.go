@@ -9,7 +9,9 @@ import (
 const (
 	// suspensionTime is how long storeState.throttle stays off after checkpoints or compactions have fallen behind.
 	suspensionTime = 5 * time.Second
-	// maxThrottledSublevels is the number of checkpoints that may wait for a throttled compaction.
+	// usualSublevels is the number of checkpoints from which Pebble compacts them.
+	usualSublevels = 4
+	// maxThrottledSublevels is the number of large checkpoints that may wait for a throttled compaction.
 	maxThrottledSublevels = 7
 )
 
@@ -25,6 +27,7 @@ func newTableThrottle() *concurrency.Throttle {
 // UseIdleTime saves a large write buffer before its time, and lets checkpoints and compactions run at full speed for duration.
 func (c *checkpointer) UseIdleTime(duration time.Duration) {
 	c.throttle.SuspendFor(duration)
+	c.tableStore.compactions.setDelay(0)
 	if c.bufferedBytes.Load() > c.getIdleBufferSize() {
 		concurrency.TrySend(c.idleSignal)
 	}
