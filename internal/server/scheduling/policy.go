@@ -8,6 +8,9 @@ import "time"
 
 const (
 	timeSlice = 300 * time.Microsecond
+	// sharedCoreTimeSlice lets a storage node finish a frame or a batch before the next node of its core runs, and evicts its
+	// processor caches. It applies only where routers have other cores. journal/background-work.md has the measurements.
+	sharedCoreTimeSlice = 3 * time.Millisecond
 	// PriorityTimeSlice makes a thread preempt those with the ordinary time slice when it wakes.
 	PriorityTimeSlice = 100 * time.Microsecond
 	// LargeCoreCount is the size from which a machine can give routers and storage nodes different cores.
@@ -49,6 +52,9 @@ func ChoosePolicy(isRouter bool, share CoreShare) Policy {
 	}
 	if !isRouter && share.NodeCount >= 4*share.CoreCount {
 		policy.ProcessorCount = 1
+	}
+	if policy.UsesBatchClass && share.CoreCount >= LargeCoreCount {
+		policy.TimeSlice = sharedCoreTimeSlice
 	}
 	if isRouter && share.CoreCount < LargeCoreCount {
 		policy.TimeSlice = PriorityTimeSlice

@@ -14,7 +14,7 @@ func TestChoosePolicy(t *testing.T) {
 		share                           CoreShare
 		expectedRouter, expectedStorage Policy
 	}{
-		{CoreShare{32, 102}, Policy{2, 100 * us, false, 300 * us, 5}, Policy{2, 1000 * us, true, 300 * us, 10}},
+		{CoreShare{32, 102}, Policy{2, 100 * us, false, 300 * us, 5}, Policy{2, 1000 * us, true, 3000 * us, 10}},
 		{CoreShare{32, 15}, Policy{2, 100 * us, false, 300 * us, 5}, Policy{4, 500 * us, false, 300 * us, 10}},
 		{CoreShare{32, 1}, Policy{32, 100 * us, false, 300 * us, 0}, Policy{32, 500 * us, false, 300 * us, 0}},
 		{CoreShare{2, 15}, Policy{2, 1000 * us, false, 100 * us, 0}, Policy{1, 1000 * us, true, 300 * us, 0}},
