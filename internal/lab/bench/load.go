@@ -135,16 +135,22 @@ func (s *session) waitUntilQuiet(ctx context.Context, profiles ...*workload.Prof
 	if err := s.waitForProfiles(ctx, append([]*workload.Profile{nil}, profiles...)...); err != nil {
 		return err
 	}
-	const quietCoresPerNode = 0.05
 	before := s.readUsage(ctx)
 	for start := time.Now(); time.Since(start) < 30*time.Second && concurrency.Sleep(ctx, 500*time.Millisecond); {
 		after := s.readUsage(ctx)
-		if nodes, _ := subtractUsage(&before, &after); sumNodes(nodes).Cores <= quietCoresPerNode*float64(len(nodes)) {
+		if nodes, _ := subtractUsage(&before, &after); isQuiet(len(nodes), sumNodes(nodes).Cores, subtractMachineUsage(&before, &after).Generator.DiskWait) {
 			break
 		}
 		before = after
 	}
 	return ctx.Err()
+}
+
+// isQuiet reports whether nodes that use serverCores have finished their background work. Local nodes that save an import
+// mostly wait for their one disk, so the machine's diskWaitCores count too, unless the nodes are idle.
+func isQuiet(nodeCount int, serverCores, diskWaitCores float64) bool {
+	const idleCoresPerNode, quietCoresPerNode = 0.02, 0.05
+	return serverCores <= idleCoresPerNode*float64(nodeCount) || serverCores+diskWaitCores <= quietCoresPerNode*float64(nodeCount)
 }
 
 // waitForProfiles waits until every region answers completely under each of profiles.
