@@ -80,7 +80,7 @@ func (r *Ranking) buildSlots(parallelism, slotCount int, getSlot func(index int)
 	r.isReady.Store(true)
 }
 
-func (r *Ranking) compactSegments(inputs []*Segment, weight int) {
+func (r *Ranking) compactSegments(inputs []*Segment, weight int, isBehind bool) {
 	entryCount := 0
 	for _, input := range inputs {
 		entryCount += input.Len()
@@ -89,7 +89,7 @@ func (r *Ranking) compactSegments(inputs []*Segment, weight int) {
 	if build == nil {
 		return
 	}
-	build.inputs = inputs
+	build.inputs, build.isPaced = inputs, !isBehind && r.canPace(weight)
 	if keepsPosition := len(inputs) > 1 || !inputs[0].needsRebuild(); keepsPosition && !inputs[0].isFirst() {
 		build.rankOffset = inputs[0].RankOffset
 	}
@@ -122,6 +122,20 @@ type build struct {
 	totalWeight int                   // Of entries.
 	memory      *builderMemory
 	rankOffset  uint32 // Of the first output. It is not 0 if the build merges the later segments of other builds.
+	isPaced     bool   // By compactionThrottle. parallelism is then 1.
+	slice       concurrency.Slice
+}
+
+// forEachPacedBatch is forEachBatch for the passes that take most of a build's time.
+func (b *build) forEachPacedBatch(entries []buildEntry, row *entity.Row, visit func(layout *entity.Layout, start int, batch []buildEntry)) {
+	if !b.isPaced {
+		b.forEachBatch(entries, row, visit)
+		return
+	}
+	for first := 0; first < len(entries); first += batchLength {
+		b.forEachBatch(entries[first:min(first+batchLength, len(entries))], row, func(layout *entity.Layout, _ int, batch []buildEntry) { visit(layout, first, batch) })
+		compactionThrottle.EndSlice(&b.slice)
+	}
 }
 
 // forEachBatch calls visit within an epoch for consecutive batches of entries, after prefetching their
@@ -177,7 +191,7 @@ func (b *build) collect(count int, generation Generation, getEntry func(index in
 }
 
 // scoreEntries returns, in the memory of entries, those of getEntry that are current, and their weight.
-func (r *Ranking) scoreEntries(entries []buildEntry, getEntry func(index int) (taggedSlot uint32, last Sequence)) (current []buildEntry, weight int) {
+func (b *build) scoreEntries(entries []buildEntry, getEntry func(index int) (taggedSlot uint32, last Sequence)) (current []buildEntry, weight int) {
 	var yielder concurrency.Yielder
 	for index := range entries {
 		entries[index].taggedSlot, _ = getEntry(index)
@@ -185,16 +199,16 @@ func (r *Ranking) scoreEntries(entries []buildEntry, getEntry func(index int) (t
 	}
 	var row entity.Row
 	current = entries[:0]
-	r.forEachBatch(entries, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
+	b.forEachPacedBatch(entries, &row, func(layout *entity.Layout, start int, batch []buildEntry) {
 		for index, entry := range batch {
-			if _, last := getEntry(start + index); r.LoadSequence(entry.slot()) > last || !layout.ReadRow(entry.slot(), &row) {
+			if _, last := getEntry(start + index); b.LoadSequence(entry.slot()) > last || !layout.ReadRow(entry.slot(), &row) {
 				continue
 			}
-			sum := r.Sum(row.Words)
+			sum := b.Sum(row.Words)
 			if entry.taggedSlot&risingFlag != 0 {
-				sum = r.addHeadroom(sum, row.Words)
+				sum = b.addHeadroom(sum, row.Words)
 			}
-			entry.key, entry.weight = encodeScore(r.Score(sum, &row)), uint32(computeWeight(layout, row.Record))
+			entry.key, entry.weight = encodeScore(b.Score(sum, &row)), uint32(computeWeight(layout, row.Record))
 			current, weight = append(current, entry), weight+int(entry.weight)
 		}
 	})

@@ -107,7 +107,7 @@ func TestSearchesPayForMergingLaterSegments(t *testing.T) {
 	if inputs == nil {
 		t.Fatal("no compaction is due, expected one of the later segments")
 	}
-	built.runCompaction(inputs, weight)
+	built.runCompaction(inputs, weight, false)
 	segments := built.View().Segments
 	if postingCount, _ := countPostings(built); len(segments) != 2 || segments[1].isFirst() || postingCount != entityCount {
 		t.Errorf("there are %d segments with %d postings of a term, expected the first and one later segment with %d", len(segments), postingCount, entityCount)

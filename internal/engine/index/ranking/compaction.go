@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/feeddb/feeddb/internal/base/concurrency"
 )
 
 const (
@@ -26,6 +28,16 @@ const (
 	sampleCount        = 128
 	maxOutdatedSamples = 48
 )
+
+// compactionThrottle slows a compaction while other work needs its processor. The nodes of a region see the same searches and
+// equal shares of the writes, so their compactions fall due together, and would fill any core that several of them share.
+var compactionThrottle = &concurrency.Throttle{SliceTime: 200 * time.Microsecond, ContendedPause: 4 * time.Millisecond}
+
+// canPace reports whether compactionThrottle applies. An import has no searches to protect, and a large compaction would take hours.
+func (r *Ranking) canPace(weight int) bool {
+	isSearched := r.searchedGeneration.Load()+1 >= uint64(r.View().Generation)
+	return isSearched && weight <= maxFirstWeight
+}
 
 // Maintain starts the compactions that no flush triggers. The owner calls it a few times a second.
 func (r *Ranking) Maintain() {
@@ -67,19 +79,19 @@ func (r *Ranking) startCompactions(ratio float64) {
 			return
 		}
 		if isBehind {
-			r.runCompaction(inputs, weight)
+			r.runCompaction(inputs, weight, true)
 			return
 		}
 		go func() {
-			r.runCompaction(inputs, weight)
+			r.runCompaction(inputs, weight, false)
 			r.startCompactions(busyCompactionRatio)
 		}()
 	}
 }
 
-func (r *Ranking) runCompaction(inputs []*Segment, weight int) {
+func (r *Ranking) runCompaction(inputs []*Segment, weight int, isBehind bool) {
 	defer r.builds.Done()
-	r.compactSegments(inputs, weight)
+	r.compactSegments(inputs, weight, isBehind)
 	r.store.Epochs.Collect()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

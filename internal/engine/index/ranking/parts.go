@@ -144,7 +144,7 @@ func (b *build) indexPart(part *buildPart) {
 	load := 0.0
 	for rank := 0; rank < len(part.entries) && !b.isClosed.Load(); {
 		count, _ := cutEntries(part.entries[rank:], stepWeight)
-		b.forEachBatch(part.entries[rank:][:count], &p.row, func(layout *entity.Layout, start int, batch []buildEntry) { p.addBatch(layout, rank+start, batch) })
+		b.forEachPacedBatch(part.entries[rank:][:count], &p.row, func(layout *entity.Layout, start int, batch []buildEntry) { p.addBatch(layout, rank+start, batch) })
 		rank += count
 		temporaryBytes, wasWithinLimits := p.builder.EstimateTemporaryBytes()+p.fuzzy.estimateBytes(), load <= 1
 		load = b.group.computePartLoad(temporaryBytes, p.builder.CountPostings())
