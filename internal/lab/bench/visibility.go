@@ -11,8 +11,12 @@ import (
 	"github.com/feeddb/feeddb/internal/lab/workload"
 )
 
-// visibilityTimeout is the lag recorded for a write that does not become visible.
-const visibilityTimeout = stalenessLimit + time.Second
+const (
+	// visibilityTimeout is the lag recorded for a write that does not become visible.
+	visibilityTimeout = stalenessLimit + time.Second
+	minProbeInterval  = 10 * time.Millisecond
+	maxProbedRouters  = 4 // Of each region.
+)
 
 // visibilityProbe is a write and a query whose hits show its effect.
 type visibilityProbe struct {
@@ -42,10 +46,14 @@ func (t *trial) buildProbes(item uint32, random *workload.Random) []visibilityPr
 // probeVisibility writes through one endpoint until ctx is done, and records the time from each
 // acknowledgement until the last region's answer shows the write.
 func (t *trial) probeVisibility(ctx, resendCtx context.Context, endpoint int) {
-	connections := map[int]Connection{}
-	for _, regionEndpoint := range t.topology.listRegionEndpoints() {
-		connections[regionEndpoint] = t.system.Connect(t.workload, regionEndpoint)
-		defer connections[regionEndpoint].Close()
+	connectionsByRegion, writer := map[string][]Connection{}, t.system.Connect(t.workload, endpoint)
+	defer writer.Close()
+	for index, router := range t.topology.Endpoints {
+		if len(connectionsByRegion[router.Region]) < maxProbedRouters {
+			connection := t.system.Connect(t.workload, index)
+			defer connection.Close()
+			connectionsByRegion[router.Region] = append(connectionsByRegion[router.Region], connection)
+		}
 	}
 	random := t.newRandom()
 	for item, ok := t.history.AllocateUpload(); ok; item, ok = t.history.AllocateUpload() {
@@ -56,13 +64,13 @@ func (t *trial) probeVisibility(ctx, resendCtx context.Context, endpoint int) {
 			run, sent := t.current.Load(), &batch{ops: []workload.Op{probe.op}}
 			run.prepareBatch(sent, &random, time.Now())
 			t.history.RecordSent(sent.ops)
-			if !t.writeBatch(newContextSleep(resendCtx), sharedRecorder, connections[endpoint], run, sent) {
+			if !t.writeBatch(newContextSleep(resendCtx), sharedRecorder, writer, run, sent) {
 				return
 			}
 			acknowledged := time.Now()
 			var regions sync.WaitGroup
-			for _, connection := range connections {
-				regions.Go(func() { t.waitUntilVisible(resendCtx, connection, run, &probe) })
+			for _, connections := range connectionsByRegion {
+				regions.Go(func() { t.waitUntilVisible(resendCtx, connections, run, &probe) })
 			}
 			regions.Wait()
 			run.updateMeasurements(sharedRecorder, func(m *measurements) { m.VisibilityLag.recordDuration(time.Since(acknowledged)) })
@@ -81,28 +89,19 @@ func (t *trial) waitForProbeTime(ctx context.Context) bool {
 	}
 }
 
-func (t *trial) waitUntilVisible(ctx context.Context, connection Connection, run *phaseRun, probe *visibilityProbe) {
-	attempt := &queryAttempt{drawnQuery: drawnQuery{query: probe.query}}
-	start, outcomeCounts := time.Now(), map[string]int{}
-	defer func() {
-		if lag := time.Since(start); lag > time.Second {
-			run.updateMeasurements(sharedRecorder, func(m *measurements) {
-				m.OtherErrors = appendExamples(m.OtherErrors, fmt.Sprintf("a probe of an op of kind %d ended after %v, and its queries were %v", probe.op.Kind, lag.Round(time.Millisecond), outcomeCounts))
-			})
-		}
-	}()
+// waitUntilVisible returns once one of a region's routers has given a complete answer with the write. A refused or incomplete
+// answer says nothing about the write, so the next router is asked soon, as a client would. That time still counts.
+func (t *trial) waitUntilVisible(ctx context.Context, connections []Connection, run *phaseRun, probe *visibilityProbe) {
+	attempt, start := &queryAttempt{drawnQuery: drawnQuery{query: probe.query}}, time.Now()
+	var unansweredCount, outdatedCount int
 	for time.Since(start) < visibilityTimeout {
-		switch isAnswered := t.sendAndCheck(connection, attempt); {
-		case !isAnswered:
-			outcomeCounts["failed"]++
-		case len(attempt.answer.MissingShards) > 0:
-			outcomeCounts["incomplete"]++
-		case probe.isVisible(attempt.answer.Hits):
-			return
-		case attempt.answer.Degraded:
-			outcomeCounts["stale"]++
-		default:
-			outcomeCounts["without the op"]++
+		interval := minProbeInterval
+		if !t.sendAndCheck(connections[unansweredCount%len(connections)], attempt) || len(attempt.answer.MissingShards) > 0 {
+			unansweredCount++
+		} else if probe.isVisible(attempt.answer.Hits) {
+			break
+		} else {
+			outdatedCount, interval = outdatedCount+1, max(interval, time.Since(start)/10)
 		}
 		if attempt.answerErr != nil {
 			run.updateMeasurements(sharedRecorder, func(m *measurements) {
@@ -110,8 +109,12 @@ func (t *trial) waitUntilVisible(ctx context.Context, connection Connection, run
 				m.WrongErrors = appendExamples(m.WrongErrors, attempt.answerErr.Error())
 			})
 		}
-		if !concurrency.Sleep(ctx, max(10*time.Millisecond, time.Since(start)/10)) {
+		if !concurrency.Sleep(ctx, interval) {
 			return
 		}
+	}
+	if lag := time.Since(start); lag > time.Second {
+		description := fmt.Sprintf("a visibility probe took %v: %d answers lacked the write, and %d were refused or incomplete", lag.Round(time.Millisecond), outdatedCount, unansweredCount)
+		run.updateMeasurements(sharedRecorder, func(m *measurements) { m.OtherErrors = appendExamples(m.OtherErrors, description) })
 	}
 }

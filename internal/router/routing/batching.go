@@ -168,6 +168,10 @@ func (g *Gather) getBatchTime(now time.Time) time.Time {
 		if hasWaited := len(g.attempts) > 0; hasWaited && t.batcher.needsSlack() {
 			return now
 		}
+		// A pause of the router has left a backlog, whose calls share socket writes without waiting.
+		if hasLostTime := g.Timeout < g.initialTimeout; hasLostTime && t.Admission.timePerWeight.Load() == 0 {
+			return now
+		}
 		g.batchTime = t.batcher.joinBatch(now, selectEarlier(now.Add(g.Timeout/3), g.Start.Add(g.Timeout*5/8)))
 	}
 	return g.batchTime
