@@ -99,11 +99,12 @@ type measurements struct {
 	ClientHedges    int64
 	Traces          traceMeasurements
 	// Causes counts the reasons of degraded answers, and where late answers were delayed.
-	Causes      map[string]int64
-	Timeline    []TimelinePoint
-	LateAnswers []LateAnswer // The slowest ones.
-	WrongErrors []string
-	OtherErrors []string
+	Causes           map[string]int64
+	Timeline         []TimelinePoint
+	LateAnswers      []LateAnswer // The slowest ones.
+	WrongErrors      []string
+	VisibilityErrors []string // Of the gates own_writes and visibility.
+	OtherErrors      []string
 	// GeneratorCores is summed over the load generators. The other fields are those of the first.
 	GeneratorCores float64
 	Seconds        float64
@@ -177,6 +178,7 @@ func (m *measurements) addFrom(other *measurements) {
 		m.addLateAnswer(answer)
 	}
 	m.WrongErrors = appendExamples(m.WrongErrors, other.WrongErrors...)
+	m.VisibilityErrors = appendExamples(m.VisibilityErrors, other.VisibilityErrors...)
 	m.OtherErrors = appendExamples(m.OtherErrors, other.OtherErrors...)
 	m.GeneratorCores += other.GeneratorCores
 }

@@ -18,7 +18,7 @@ type drawnQuery struct {
 	query                  workload.Query
 	isSide, isStandardFeed bool
 	// ownWrite is an acknowledged write of the viewer that the answer must show, or nil.
-	ownWrite *workload.Op
+	ownWrite *ownWrite
 }
 
 // queryAttempt is one query and its outcome. Attempts are pooled for the answer's buffers.

@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"fmt"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/feeddb/feeddb/internal/lab/checker"
 	"github.com/feeddb/feeddb/internal/lab/workload"
@@ -18,7 +20,14 @@ type regionReactions struct {
 	// shown is viewer<<32 | item for a recent feed to which no write has reacted, or noShownItem.
 	shown atomic.Uint64
 	// acknowledged holds the writes that no feed has checked yet.
-	acknowledged chan workload.Op
+	acknowledged chan ownWrite
+}
+
+// ownWrite is an acknowledged hide or follow.
+type ownWrite struct {
+	workload.Op
+	endpoint       int
+	acknowledgedAt time.Time
 }
 
 const noShownItem = math.MaxUint64
@@ -29,7 +38,7 @@ func newReactions(topology *Topology) []*regionReactions {
 	byRegion, byEndpoint := map[string]*regionReactions{}, []*regionReactions{}
 	for _, endpoint := range topology.Endpoints {
 		if byRegion[endpoint.Region] == nil {
-			byRegion[endpoint.Region] = &regionReactions{acknowledged: make(chan workload.Op, maxUncheckedCount)}
+			byRegion[endpoint.Region] = &regionReactions{acknowledged: make(chan ownWrite, maxUncheckedCount)}
 			byRegion[endpoint.Region].shown.Store(noShownItem)
 		}
 		byEndpoint = append(byEndpoint, byRegion[endpoint.Region])
@@ -47,14 +56,14 @@ func (r *regionReactions) offerFeed(history *checker.History, query *workload.Qu
 }
 
 // addAcknowledged drops op if the queue is full, as in a phase without standard feeds.
-func (r *regionReactions) addAcknowledged(op workload.Op) {
+func (r *regionReactions) addAcknowledged(op ownWrite) {
 	select {
 	case r.acknowledged <- op:
 	default:
 	}
 }
 
-func (r *regionReactions) takeAcknowledged() (op workload.Op, ok bool) {
+func (r *regionReactions) takeAcknowledged() (op ownWrite, ok bool) {
 	select {
 	case op = <-r.acknowledged:
 		return op, true
@@ -84,12 +93,19 @@ func (t *trial) reactToFeed(w *worker, attempt *queryAttempt) {
 		t.reactions[w.endpoint].offerFeed(t.history, &attempt.query, attempt.answer.Hits)
 		return
 	}
-	isChecked, err := t.history.CheckOwnWrite(&attempt.query, &attempt.answer, attempt.ownWrite)
+	isChecked, err := t.history.CheckOwnWrite(&attempt.query, &attempt.answer, &attempt.ownWrite.Op)
 	w.request.phase.updateMeasurements(w.sender.recorderIndex, func(m *measurements) {
 		m.Writes.ReadBack += countIf(isChecked)
 		if err != nil {
 			m.Writes.NotReadBack++
-			m.OtherErrors = appendExamples(m.OtherErrors, t.topology.Endpoints[w.endpoint].Name+": "+err.Error())
+			m.VisibilityErrors = appendExamples(m.VisibilityErrors, t.describeMissedWrite(w.endpoint, attempt, err))
 		}
 	})
+}
+
+func (t *trial) describeMissedWrite(endpoint int, attempt *queryAttempt, err error) string {
+	write, answer := attempt.ownWrite, &attempt.answer
+	return fmt.Sprintf("%s: %v. %s had acknowledged that %v earlier. The viewer's shard is in remote_shards: %t. remote_shards %v, reasons %v, max_lag_ms %v, took_ms %v",
+		t.topology.Endpoints[endpoint].Name, err, t.topology.Endpoints[write.endpoint].Name, attempt.sent.Sub(write.acknowledgedAt).Round(time.Microsecond),
+		t.history.HasRemoteViewer(&attempt.query, answer), answer.RemoteShards, answer.Reasons, answer.MaxLagMs, answer.TookMs)
 }

@@ -103,7 +103,7 @@ func (s *session) buildPhaseResult(run *phaseRun, m *measurements) *PhaseResult 
 		QueryLatency: m.QueryLatency.computePercentiles(), SendDelay: m.SendDelay.computePercentiles(), IdlePauses: m.IdlePauses.computePercentiles(),
 		Writes: m.Writes, VisibilityLag: m.VisibilityLag.computePercentiles(),
 		Servers: sumNodes(m.Nodes), Nodes: m.Nodes, GeneratorCores: m.GeneratorCores, Machine: m.Machine,
-		Times: buildTimeTable(&m.Traces), Figures: run.figures, Series: run.series, Timeline: m.Timeline, Errors: slices.Concat(m.WrongErrors, m.OtherErrors),
+		Times: buildTimeTable(&m.Traces), Figures: run.figures, Series: run.series, Timeline: m.Timeline, Errors: slices.Concat(m.WrongErrors, m.VisibilityErrors, m.OtherErrors),
 	}
 	if s.Dense {
 		s.recordBytesPerItem(result)

@@ -115,6 +115,6 @@ func (t *trial) waitUntilVisible(ctx context.Context, connections []Connection, 
 	}
 	if lag := time.Since(start); lag > time.Second {
 		description := fmt.Sprintf("a visibility probe took %v: %d answers lacked the write, and %d were refused or incomplete", lag.Round(time.Millisecond), outdatedCount, unansweredCount)
-		run.updateMeasurements(sharedRecorder, func(m *measurements) { m.OtherErrors = appendExamples(m.OtherErrors, description) })
+		run.updateMeasurements(sharedRecorder, func(m *measurements) { m.VisibilityErrors = appendExamples(m.VisibilityErrors, description) })
 	}
 }

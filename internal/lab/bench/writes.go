@@ -116,7 +116,7 @@ func (t *trial) runWrite(ctx context.Context, w *worker) {
 		single.ops, single.visibility = append(single.ops, op), workload.Immediate
 		t.history.RecordSent(single.ops)
 		if t.writeTimedBatch(ctx, w, single) {
-			t.reactions[w.endpoint].addAcknowledged(op)
+			t.reactions[w.endpoint].addAcknowledged(ownWrite{op, w.endpoint, time.Now()})
 		}
 	default:
 		drawn := t.drawBatch(next)

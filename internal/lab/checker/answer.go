@@ -28,7 +28,7 @@ type Answer struct {
 	ViewerMissing                   bool
 	IsApproximate, IsSimilarityUsed bool
 	MissingShards                   []int
-	StaleShards                     []int
+	StaleShards, RemoteShards       []int
 	Reasons                         []string
 	TookMs, MaxLagMs                float64
 	Count                           Count
@@ -38,7 +38,7 @@ type Answer struct {
 
 // Reset empties the answer and keeps its buffers.
 func (a *Answer) Reset() {
-	*a = Answer{Hits: a.Hits[:0], MissingShards: a.MissingShards[:0], StaleShards: a.StaleShards[:0], Reasons: a.Reasons[:0]}
+	*a = Answer{Hits: a.Hits[:0], MissingShards: a.MissingShards[:0], StaleShards: a.StaleShards[:0], RemoteShards: a.RemoteShards[:0], Reasons: a.Reasons[:0]}
 }
 
 // containsSorted is a binary search without unpredictable branches.

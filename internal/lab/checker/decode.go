@@ -38,6 +38,8 @@ func (a *Answer) DecodeJSON(body []byte) error {
 		case "stale_shards":
 			a.StaleShards = s.appendIntegers(a.StaleShards)
 			requiredCount++
+		case "remote_shards":
+			a.RemoteShards = s.appendIntegers(a.RemoteShards)
 		case "viewer_missing":
 			a.ViewerMissing = s.readBool()
 		case "approximate":

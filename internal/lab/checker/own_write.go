@@ -23,6 +23,11 @@ func (h *History) CheckOwnWrite(query *workload.Query, answer *Answer, op *workl
 	return true, nil
 }
 
+// HasRemoteViewer reports whether answer names the shard of the query's viewer as read from another region.
+func (h *History) HasRemoteViewer(query *workload.Query, answer *Answer) bool {
+	return containsSorted(answer.RemoteShards, h.computeShard(workload.ViewerPrefix, query.Viewer))
+}
+
 // HasFollowBoost reports whether a hit of a standard feed is scored as that of a followed creator.
 func (h *History) HasFollowBoost(query *workload.Query, hit *Hit) bool {
 	return isNear(hit.Score-query.ComputeBaseScore(hit.Counters, h.workload.CreatedAtMs(hit.Item)), workload.FollowBoost)
