@@ -54,6 +54,9 @@ func (w *world) commitMap(next *shardmap.Map) {
 	w.controller.shardMap, w.hasReconfigured = next, w.now > 0
 	w.controller.version++
 	for id, layout := range next.Shards {
+		for _, node := range layout.Full {
+			w.activated[newMembership(id, layout, node)] = true
+		}
 		if layout.Epoch == next.Epoch || w.now == 0 {
 			w.record("layout", "epoch", next.Epoch, "shard", id, layout.Full, layout.Log, "next", layout.Next, "retired", layout.Retired)
 		}

@@ -3,12 +3,24 @@ package simulation
 import (
 	"time"
 
+	"github.com/feeddb/feeddb/internal/cluster/shardmap"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
 // lossMemoryTime is how long after a lost packet a router may take a running node for a paused one.
 const lossMemoryTime = 2 * time.Second
+
+// membership identifies a full replica. A node that joins a shard again has another.
+type membership struct {
+	shard int
+	shardmap.Join
+}
+
+func newMembership(id int, layout shardmap.Replicas, node shardmap.NodeID) membership {
+	member := shardmap.Member{Node: node, Kind: shardmap.KindFull}
+	return membership{id, shardmap.Join{Member: member, Epoch: layout.JoinEpoch(member)}}
+}
 
 // beginFence passes reply the encoded reply to a fence, once that has ended.
 func (p *process) beginFence(body []byte, reply func([]byte)) {
@@ -61,7 +73,7 @@ func (p *process) checkVisibility() {
 	coverage, lacking := p.getCoverage(), p.visibleOps[:0]
 	for _, op := range p.visibleOps {
 		id := op.entity.shard
-		isServed := coverage.Serving.Contains(id)
+		isServed := coverage.Serving.Contains(id) && p.world.activated[newMembership(int(id), p.disk.metadata.shardMap.Shards[id], p.ID)]
 		switch {
 		case isServed && op.isIn(p.store.Applied(id)), p.world.forfeited[op]:
 		case isServed && !coverage.Stale.Contains(id):

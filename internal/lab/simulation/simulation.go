@@ -104,6 +104,8 @@ type world struct {
 	hasReactivatedPair bool
 	// forfeited holds the acknowledged ops whose loss an operator has accepted.
 	forfeited map[*op]bool
+	// activated holds the full replicas that some shard map has let routers read.
+	activated map[membership]bool
 }
 
 // Run simulates the seed and returns the first violation. It describes the run on trace, unless that is nil.
@@ -126,7 +128,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 }
 
 func runWorld(seed uint64, trace io.Writer, script func(*world)) (result Result, err error) {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, digest: xxhash.New(), counts: map[string]int{}}
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, digest: xxhash.New(), counts: map[string]int{}, activated: map[membership]bool{}}
 	w.retention.isEnabled = seed%retentionSeedInterval == 0 && seed < firstRoutedSeed
 	w.hasExtendedWorkload = seed >= firstExtendedSeed
 	w.hasCounterSets = seed >= firstCounterSetSeed && seed < firstWeightsSeed
