@@ -50,8 +50,20 @@ func (c *Copy) Follow(subscriptionID uint64, shards shard.Set, holdsWrites bool)
 	f := &Follower{copy: c, holdsWrites: holdsWrites, activeHoldTime: chooseHoldTime(shards, c.ShardCount), poll: poll{subscriptionID: subscriptionID, shards: shards, holdsWrites: holdsWrites}}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	f.poll.replacesSource = holdsWrites && c.servesMostShards()
 	c.followers, f.droppedCount = append(c.followers, f), c.collections.Load().droppedCount
 	return f
+}
+
+// servesMostShards requires Copy.mutex. It is false during an upgrade from 0.3.0.
+func (c *Copy) servesMostShards() bool {
+	var served shard.Set
+	for _, follower := range c.followers {
+		if len(follower.published.bounds) > 0 {
+			served = served.Union(follower.poll.shards)
+		}
+	}
+	return 2*served.Len() >= c.ShardCount && c.collections.Load().catalog.HasOpFormat4()
 }
 
 // chooseHoldTime gives each node of a large region its own period, up to a quarter below the longest. With one

@@ -64,12 +64,14 @@ func (s *selection) cancelLoad() {
 }
 
 func (s *selection) isLoadStepDue() bool {
-	return s.load != nil && s.load.isSearched.Load() && !s.pacer.isPaused
+	return s.load != nil && s.load.isSearched.Load() && (s.load.rule.isUrgent || !s.pacer.isPaused)
 }
 
 func (s *selection) advanceLoad(loadBytes int, now time.Time) {
 	if s.isLoadStepDue() && s.adoptSearch() {
-		s.pacer.stepSentAt = now
+		if s.pacer.stepSentAt = now; s.load.rule.isUrgent {
+			loadBytes = regionLoadBytes
+		}
 		s.sendCandidates(len(s.update.changes) + loadBytes)
 	}
 	if s.load != nil {
@@ -165,6 +167,7 @@ func (s *selection) sendCandidates(endBytes int) {
 	if rule.loadedBytes == 0 && load.sizeBytes == maxFirstLoadBytes && rule.requestedBytes > maxFirstLoadBytes {
 		rule.loadedAt = time.Time{} // The rest precedes the loads of other rules.
 	}
+	rule.isUrgent = rule.isUrgent && load.sizeBytes < rule.requestedBytes
 	rule.bound, rule.nextBound, rule.loadedBytes, rule.addedBytes = rule.nextBound, unknownTail, load.sizeBytes, 0
 	s.load, s.isCompiled, s.update.hasBounds = nil, false, true
 }

@@ -26,7 +26,11 @@ type nodeRule struct {
 	changeCount  int // The value of ruleMatcher.changeCount then.
 	removalCount int // The value of ruleMatcher.removalCount then.
 	addedBytes   int // The size of the entities that have passed the bound.
+	// isUrgent is set until a general rule is loaded for a subscription that replaces a source. No other node is loading, so it takes the region's steps, without pauses.
+	isUrgent bool
 }
+
+func (r *nodeRule) isGeneral() bool { return len(r.plan.Filters) == 0 && len(r.plan.Text) == 0 }
 
 // profileScore is shared by the rules of one rank profile.
 type profileScore struct {

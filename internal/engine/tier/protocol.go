@@ -18,6 +18,8 @@ const (
 	clockMargin = 10 * time.Millisecond
 	maxRules    = 512
 	maxRuleSize = math.MaxInt32
+	// replacementMode encodes poll.replacesSource in the byte of holdsWrites. A node of 0.3.0 refuses it.
+	replacementMode = 2
 )
 
 // poll asks for the next update of a subscription, and confirms that all earlier ones are applied.
@@ -28,6 +30,8 @@ type poll struct {
 	holdTime       time.Duration // The longest wait for the update.
 	// holdsWrites makes the node acknowledge a write only once the copy has it, or its lease has expired.
 	holdsWrites bool
+	// replacesSource is set, with holdsWrites, if the copy is serving most other shards. All of its queries then call this node until it has loaded.
+	replacesSource bool
 	// If hasRules is set, rules replaces those of the subscription. No rules end it.
 	hasRules bool
 	rules    []ruleDefinition
@@ -43,6 +47,9 @@ type ruleDefinition struct {
 func (p *poll) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUint64(append(buffer, protocolVersion), p.subscriptionID), p.sequence)
 	buffer = codec.AppendBool(codec.AppendUvarint(p.shards.AppendTo(buffer), p.holdTime), p.holdsWrites)
+	if p.replacesSource {
+		buffer[len(buffer)-1] = replacementMode
+	}
 	buffer = codec.AppendUvarint(codec.AppendBool(buffer, p.hasRules), len(p.rules))
 	for _, rule := range p.rules {
 		buffer = codec.AppendBytes(codec.AppendUvarint(codec.AppendUvarint(buffer, rule.id), rule.sizeBytes), rule.plan)
@@ -58,8 +65,10 @@ func decodePoll(data []byte) (poll, error) {
 	}
 	p := poll{
 		subscriptionID: reader.Uint64(), sequence: reader.Uvarint(), shards: shard.ReadSet(reader),
-		holdTime: time.Duration(reader.Bounded(int(maxHoldTime))), holdsWrites: reader.Bool(), hasRules: reader.Bool(),
+		holdTime: time.Duration(reader.Bounded(int(maxHoldTime))),
 	}
+	mode := reader.Bounded(replacementMode)
+	p.holdsWrites, p.replacesSource, p.hasRules = mode > 0, mode == replacementMode, reader.Bool()
 	for range reader.Bounded(maxRules) {
 		p.rules = append(p.rules, ruleDefinition{reader.Uvarint(), reader.Bounded(maxRuleSize), reader.Bytes()})
 	}

@@ -135,7 +135,7 @@ func (s *selection) isNeeded(slot entity.Slot) bool {
 
 // encodeValueCounts returns the ruleBound.valueCounts of rule.
 func (s *selection) encodeValueCounts(rule *nodeRule) string {
-	if s.valueLimits == nil || len(rule.plan.Filters) > 0 || len(rule.plan.Text) > 0 {
+	if s.valueLimits == nil || !rule.isGeneral() {
 		return ""
 	}
 	counts := s.valueLimits.Counts[:]

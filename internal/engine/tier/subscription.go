@@ -58,7 +58,7 @@ func (s *subscription) acceptPoll(received *poll, call Call, now time.Time) erro
 		return fmt.Errorf("poll %d of subscription %x is repeated or out of order, after %d updates", received.sequence, s.id, s.sequence)
 	}
 	if received.hasRules {
-		if err := s.setRules(received.rules); err != nil {
+		if err := s.setRules(received.rules, received.replacesSource && s.sequence == 0); err != nil {
 			return err
 		}
 	}
@@ -70,13 +70,14 @@ func (s *subscription) acceptPoll(received *poll, call Call, now time.Time) erro
 	return nil
 }
 
-func (s *subscription) setRules(definitions []ruleDefinition) error {
+func (s *subscription) setRules(definitions []ruleDefinition, replacesSource bool) error {
 	var rules [schema.MaxCollections][]*nodeRule
 	for _, definition := range definitions {
 		rule := &nodeRule{id: definition.id, requestedBytes: definition.sizeBytes, bound: unknownTail, nextBound: unknownTail}
 		if err := rule.plan.Decode(slices.Clone(definition.plan)); err != nil {
 			return fmt.Errorf("decode rule %d: %w", definition.id, err)
 		}
+		rule.isUrgent = replacesSource && rule.isGeneral()
 		collection := rule.plan.Collection
 		rules[collection] = append(rules[collection], rule)
 		if !slices.ContainsFunc(s.selections, func(other *selection) bool { return other.collection == collection }) {

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/feeddb/feeddb/internal/base/assertion"
+	"github.com/feeddb/feeddb/internal/engine/tier"
 	"github.com/feeddb/feeddb/internal/model/schema"
+	"github.com/feeddb/feeddb/internal/model/shard"
 )
 
 func TestLoadPausesOnlyWhileWritesWaitForTheCopy(t *testing.T) {
@@ -44,5 +46,23 @@ func TestLoadPausesOnlyWhileWritesWaitForTheCopy(t *testing.T) {
 			t.Errorf("hasWrites %t: %d of %d steps directly follow another, expected at least 3 steps, and pauses only with writes", hasWrites, consecutiveCount, stepCount)
 		}
 		p.close()
+	}
+}
+
+// Until a returning node has loaded its part, every feed of the region calls it.
+func TestNodeThatReplacesASourceLoadsWithoutPauses(t *testing.T) {
+	p := newPair(20_000, 512<<20, tier.PublisherOptions{Wake: func() {}, RunInBackground: func(task func()) { task() }})
+	returning := shard.SetOf(0)
+	p.catalog.OpFormat = schema.LatestOpFormat
+	others := &synchronousPair{p, p.copy.Follow(1, allShards.Subtract(returning), false), startTime}
+	defer others.close()
+	others.demandRule(p.collection.Profiles[0].Name)
+	others.exchangeMessages(t, 10)
+	loadedCount := p.copy.GetStatistics(others.now).EntityCount
+	replacement := &synchronousPair{p, p.copy.Follow(2, returning, true), others.now}
+	defer replacement.follower.Close()
+	replacement.exchangeMessages(t, 3)
+	if addedCount := p.copy.GetStatistics(replacement.now).EntityCount - loadedCount; addedCount < loadedCount/shardCount {
+		t.Errorf("three updates have added %d entities to %d, expected the part of one shard in %d", addedCount, loadedCount, shardCount)
 	}
 }
