@@ -94,8 +94,9 @@ func (t *topTier) startSubscription(ctx context.Context, source routing.TierSour
 		}
 		close(subscription.finished)
 		t.mutex.Lock()
-		defer t.mutex.Unlock()
 		t.selectedAt = time.Time{} // Every query calls for these shards until they have another source.
+		t.mutex.Unlock()
+		t.updateSubscriptions(ctx, t.router.Meta.Current().Map, time.Now())
 	}()
 }
 

@@ -34,9 +34,8 @@ const (
 	saturationTicks       = 4
 	saturationMemoryTicks = 20
 	// A router that has had nothing to do within its last maxShortBacklog of work has processors to spare. Its reads
-	// then waited for a pause, which refusals do not shorten.
+	// then waited for a pause, which refusals do not shorten. It still refuses those that have waited maxUsefulDelay.
 	maxShortBacklog = 25 * time.Millisecond
-	// A router that is not saturated refuses only the reads that have waited maxUsefulDelay.
 	maxUsefulDelay  = 3 * api.DefaultDeadline
 	// A router is shedding load for saturationMemoryTicks after a tick in which it refused over one read in sheddingRatio.
 	sheddingRatio = 20
@@ -103,20 +102,14 @@ func (l *concurrencyLimit) adjustLimit(delay, target time.Duration, callsPerRead
 func (a *Admission) Admit(socketDelay time.Duration) bool {
 	a.arrivalCount.Add(1)
 	a.recordRouterWait(socketDelay)
-	return a.decideAdmission(a.isTimely(socketDelay) && a.reads.hasCapacity())
-}
-
-// isTimely reports whether the router has the time for a read.
-func (a *Admission) isTimely(socketDelay time.Duration) bool {
+	// A few overdue reads follow a pause of an idle router, and can still be answered. Many would time out behind each other.
+	// A saturated router refuses all of them: it completes a few reads so quickly that it would never clear its backlog.
 	inProgress, timePerWeight := a.reads.inProgress.Load(), a.timePerWeight.Load()
-	hasFewReads := inProgress < minAdmissionLimit
-	if timePerWeight == 0 { // The read has waited for a pause. After a long one, many would time out behind each other.
-		return socketDelay <= maxUsefulDelay || hasFewReads
-	}
-	// A saturated router refuses every overdue read: it completes a few so quickly that it would never clear its backlog.
-	queueTime := time.Duration(inProgress * timePerWeight)
-	batchAllowance := min(time.Duration(a.batchInterval.Load())/2, queueTime)
-	return socketDelay+queueTime <= readTarget+batchAllowance || hasFewReads && socketDelay <= readTarget
+	isExempt := inProgress < minAdmissionLimit && (timePerWeight == 0 || socketDelay <= readTarget)
+	batchAllowance := min(time.Duration(a.batchInterval.Load())/2, time.Duration(inProgress*timePerWeight))
+	isTimely := socketDelay+time.Duration(inProgress*timePerWeight) <= readTarget+batchAllowance || isExempt
+	isTimely = isTimely || (socketDelay <= maxUsefulDelay && a.hasShortBacklog())
+	return a.decideAdmission(isTimely && a.reads.hasCapacity())
 }
 
 // decideAdmission reports whether a read starts, and counts it otherwise.

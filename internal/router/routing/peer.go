@@ -201,7 +201,8 @@ func (p *Peer) isBacklogged(now time.Time) bool {
 
 func (p *Peer) markUnreachable(now time.Time, random *rand.Rand) {
 	if !p.isUnreachable {
-		p.isUnreachable = true
+		// Its first replies may have no coverage, and after a long pause it is stale.
+		p.isUnreachable, p.current, p.isFullyCurrent = true, shard.Set{}, p.assigned.IsEmpty()
 		p.breaker.open(now, random)
 	}
 }

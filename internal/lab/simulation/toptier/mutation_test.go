@@ -55,7 +55,7 @@ var ruleBugs = []plantedBug{
 	{mutation.NewBug("join the batch after the next", "router/routing/batching.go", "	return b.sendAt\n", "	return b.sendAt.Add(5 * maxBatchInterval)\n"), "TestSeedsWithBatches", "(availability|deadline) violated"},
 	{mutation.NewBug("keep the views of a removed rule", "engine/tier/demand.go", "c.generation.Add(1)", ""), "TestRuleIsRemovedDuringSearch", "proves a page"},
 	{mutation.NewBug("overlook a replaced shard", "engine/tier/selection.go", " || removalCount != s.shardRemovalCount", ""), "TestShardIsReplacedDuringSearch", "proves a page"},
-	{mutation.NewBug("never pause a load", "engine/tier/load.go", " && !s.pacer.isPaused", ""), "TestLoadPauses", "hasWrites true"},
+	{mutation.NewBug("never pause a load", "engine/tier/load.go", "!s.pacer.isPaused", "true"), "TestLoadPauses", "hasWrites true"},
 	{mutation.NewBug("pause a load without writes", "engine/tier/loadpacer.go", " && now.Sub(p.awaitedAt) < writeMemory", ""), "TestLoadPauses", "hasWrites false"},
 	{mutation.NewBug("drop an index that has entities", "engine/tier/indexbudget.go", " && held.Len() == 0", ""), "TestIndexOutlasts", "the copy holds 0 entities"},
 	{mutation.NewBug("drop an empty index that has a rule", "engine/tier/indexbudget.go", "return r.profile.collection == id", "return false"), "TestIndexOutlasts", "has no rule"},
