@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/feeddb/feeddb/internal/cluster/shardmap"
+	"github.com/feeddb/feeddb/internal/model/shard"
 	"github.com/feeddb/feeddb/internal/replication"
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
@@ -20,6 +22,12 @@ type membership struct {
 func newMembership(id int, layout shardmap.Replicas, node shardmap.NodeID) membership {
 	member := shardmap.Member{Node: node, Kind: shardmap.KindFull}
 	return membership{id, shardmap.Join{Member: member, Epoch: layout.JoinEpoch(member)}}
+}
+
+// hasCancelledJoin reports whether the replica belongs to a move that has ended without activating it, so that no router reads it.
+func (p *process) hasCancelledJoin(id shard.ID) bool {
+	own, layout := newMembership(int(id), p.disk.metadata.shardMap.Shards[id], p.ID), p.world.controller.shardMap.Shards[id]
+	return !p.world.activated[own] && !slices.Contains(layout.Joins, own.Join)
 }
 
 // beginFence passes reply the encoded reply to a fence, once that has ended.
@@ -73,7 +81,7 @@ func (p *process) checkVisibility() {
 	coverage, lacking := p.getCoverage(), p.visibleOps[:0]
 	for _, op := range p.visibleOps {
 		id := op.entity.shard
-		isServed := coverage.Serving.Contains(id) && p.world.activated[newMembership(int(id), p.disk.metadata.shardMap.Shards[id], p.ID)]
+		isServed := coverage.Serving.Contains(id) && !p.hasCancelledJoin(id)
 		switch {
 		case isServed && op.isIn(p.store.Applied(id)), p.world.forfeited[op]:
 		case isServed && !coverage.Stale.Contains(id):
