@@ -69,6 +69,9 @@ type Run struct {
 // Bound returns an upper bound of the base scores of the current entries from index on.
 func (r *Run) Bound(index int) float64 { return r.stepBounds[uint(index)/StepLength] }
 
+// ListBounds returns the Bound of each step from that of index on.
+func (r *Run) ListBounds(index int) []float64 { return r.stepBounds[index/StepLength:] }
+
 // LimitDepth lowers depth for as long as the entries from there on, with boost, do not exceed cutoff.
 func (r *Run) LimitDepth(depth int, boost, cutoff float64) int {
 	bounds := r.stepBounds[:(depth+StepLength-1)/StepLength]

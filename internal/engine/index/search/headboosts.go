@@ -93,11 +93,11 @@ func (s *headReader) scanGroupRun(cursor *cursor) {
 		s.extendMasks(scan, scan.depth)
 	}
 	var idKeys []uint64
-	firstProposed, offsets := len(s.proposed.boosted), s.computeOffsets(scan, start)
+	firstProposed, cosines := len(s.proposed.boosted), s.computeCosines(scan, start)
 	if s.summedBounds.isUsable {
-		idKeys = s.proposeSummedEntries(cursor, start, offsets)
+		idKeys = s.proposeSummedEntries(cursor, start, cosines)
 	} else {
-		idKeys = s.proposeMaskedEntries(cursor, start, offsets)
+		idKeys = s.proposeMaskedEntries(cursor, start, cosines)
 	}
 	s.proposed.filterFrom(firstProposed, func(added []candidate) []candidate {
 		return removeExcluded(&s.exclusions, added, idKeys, s.checksShards)
@@ -110,14 +110,13 @@ func (s *headReader) scanGroupRun(cursor *cursor) {
 }
 
 // proposeMaskedEntries proposes the entries of cursor, from start to its depth, that may enter the result. It returns the keys of their ids.
-// offsets is the result of computeOffsets.
-func (s *headReader) proposeMaskedEntries(cursor *cursor, start int, offsets []float64) (idKeys []uint64) {
+func (s *headReader) proposeMaskedEntries(cursor *cursor, start int, cosines *chunkCosines) (idKeys []uint64) {
 	scan, run, maxBoost, threshold := cursor.scan, cursor.run, s.sources.maxBoost, s.top.threshold
 	indexes := selectEntries(&s.scratch.ranks, scan.masks[:scan.depth], start, s.matcher.catchAllMask, s.current.mask, s.countNeededSources(run.Bound(start)))
 	s.timer.chargeTime((scan.depth-start)*postingNanoseconds + len(indexes)*columnNanoseconds)
 	idKeys = s.scratch.words[:0]
 	for _, index := range indexes {
-		boost, offset := maxBoost, offsets[int(index)-start]
+		boost, offset := maxBoost, cosines.computeOffset(int(index)-start)
 		if run.Bound(int(index))+boost+offset < threshold {
 			continue
 		}

@@ -1,9 +1,11 @@
 package search
 
 import (
+	"encoding/binary"
+	"math"
 	"math/bits"
 
-	"github.com/feeddb/feeddb/internal/engine/index/head"
+	"github.com/feeddb/feeddb/internal/engine/index/simd"
 	"github.com/feeddb/feeddb/internal/model/weights"
 )
 
@@ -37,11 +39,17 @@ func (s *headReader) prepareSummedBounds() {
 }
 
 // proposeSummedEntries is proposeMaskedEntries for a plan with usable summedBounds.
-func (s *headReader) proposeSummedEntries(cursor *cursor, start int, offsets []float64) (idKeys []uint64) {
-	length := cursor.scan.depth - start
-	proposed := s.proposed.extend(length)
-	count := s.summedBounds.selectCandidates(proposed, cursor, start, offsets, s.matcher.catchAllMask, s.top.threshold)
-	s.proposed.boosted, idKeys = s.proposed.boosted[:len(s.proposed.boosted)-length+count], s.scratch.words[:count]
+func (s *headReader) proposeSummedEntries(cursor *cursor, start int, cosines *chunkCosines) (idKeys []uint64) {
+	scan, b, length := cursor.scan, &s.summedBounds, cursor.scan.depth-start
+	indexes := s.selectSummedEntries(scan, start, cosines)
+	proposed, count, catchAll, threshold := s.proposed.extend(len(indexes)), 0, s.matcher.catchAllMask, s.top.threshold
+	for _, index := range indexes {
+		mask, gain := scan.masks[index], float64(min(max(scan.sums[index], -weights.One), weights.One))*b.gainPerWeight
+		bound := scan.run.Bound(int(index)) + (b.byMask[mask%sourceMask(len(b.byMask))] + gain) + cosines.computeOffset(int(index)-start)
+		proposed[count] = candidate{bound, index << 16, cursor.index}
+		count += toInt(bound >= threshold) & toInt(mask|catchAll != 0)
+	}
+	s.proposed.boosted, idKeys = s.proposed.boosted[:len(s.proposed.boosted)-len(indexes)+count], s.scratch.words[:count]
 	for position := range idKeys {
 		idKeys[position] = cursor.run.IDKeys[headMatch(proposed[position].rank).index()]
 	}
@@ -49,21 +57,27 @@ func (s *headReader) proposeSummedEntries(cursor *cursor, start int, offsets []f
 	return idKeys
 }
 
-// selectCandidates stores the entries of cursor, from start to its depth, that match a source and may reach threshold.
-//
-//go:noinline
-func (b *summedBounds) selectCandidates(selected []candidate, cursor *cursor, start int, offsets []float64, catchAll sourceMask, threshold float64) (count int) {
-	scan := cursor.scan
-	for first, end := start, 0; first < scan.depth; first = end {
-		end = min((first+head.StepLength)&^(head.StepLength-1), scan.depth)
-		masks, baseBound := scan.masks[first:end], scan.run.Bound(first)
-		sums, offsets := scan.sums[first:][:len(masks)], offsets[first-start:][:len(masks)]
-		for offset, mask := range masks {
-			gain := float64(min(max(sums[offset], -weights.One), weights.One)) * b.gainPerWeight
-			bound := baseBound + (b.byMask[mask%sourceMask(len(b.byMask))] + gain) + offsets[offset]
-			selected[count] = candidate{bound, uint32(first+offset) << 16, cursor.index}
-			count += toInt(bound >= threshold) & toInt(mask|catchAll != 0)
-		}
+// selectSummedEntries returns the indexes of the entries of scan, from start to its depth, that may reach the threshold or match
+// a source without weights. start is the first of a step.
+func (s *headReader) selectSummedEntries(scan *runScan, start int, cosines *chunkCosines) []uint32 {
+	const lowerHalf = 1 << 32
+	b, threshold, stepCount := &s.summedBounds, s.top.threshold, (scan.depth-start)/simd.GainStepLength
+	roundingMargin := (math.Abs(cosines.constant)+math.Abs(b.gainPerWeight)*float64(weights.One))*0x1p-18 + (math.Abs(threshold)+math.Abs(b.byMask[0]))*0x1p-48
+	filter := simd.GainFilter{
+		Threshold: threshold - b.byMask[0] - cosines.constant - roundingMargin, PassingFlags: ^uint32(s.matcher.weightedMask),
+		DotFactor: float32(cosines.factor), SumFactor: float32(b.gainPerWeight * lowerHalf), MaxSum: float32(weights.One / lowerHalf),
 	}
-	return count
+	var passes [maxChunkLength / 8]uint8
+	simd.SelectGains(passes[:stepCount], &filter, &simd.GainColumns[sourceMask, weights.Weight]{
+		Bounds: scan.run.ListBounds(start), Dots: cosines.dots, Scales: cosines.scales, Slacks: cosines.slacks, Flags: scan.masks[start:], Sums: scan.sums[start:],
+	})
+	if partialLength := (scan.depth - start) % simd.GainStepLength; partialLength > 0 {
+		passes[stepCount] = 1<<partialLength - 1
+	}
+	words := s.scratch.words[:(scan.depth-start+63)/64]
+	for index := range words {
+		words[index] = binary.LittleEndian.Uint64(passes[8*index:])
+	}
+	count, _ := simd.ListBits(s.scratch.ranks[:], words, uint32(start), maxChunkLength)
+	return s.scratch.ranks[:count]
 }

@@ -2,6 +2,7 @@ package search
 
 import (
 	"math"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/base/prefetch"
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
@@ -25,7 +26,7 @@ type similarity struct {
 	weight   float64
 	target   vector.Vector // Nil if the plan has no similarity, or if every cosine is 0.
 	prepared simd.DotQuery // Of target.
-	offsets  [maxChunkLength]float64
+	chunk    chunkCosines
 }
 
 var presenceKeys = query.NewKeyList(entity.PresenceKey)
@@ -89,7 +90,7 @@ func (s *headReader) defineHeadVectors() {
 	}
 }
 
-// getHeadCosine returns that of an entry which computeOffsets has read, and whose vector is known.
+// getHeadCosine returns that of an entry which computeCosines has read, and whose vector is known.
 func (s *headReader) getHeadCosine(scan *runScan, index int) float64 {
 	return vector.ToCosine(scan.dots[index], s.similarity.target.Scale(), scan.run.Vectors.Scales[index])
 }
@@ -104,43 +105,45 @@ func (scan *runScan) prefetchScore(index int) {
 	}
 }
 
-// zeroOffsets is the result of computeOffsets for a head without vectors.
-var zeroOffsets [maxChunkLength]float64
+// chunkCosines holds what the cosines of consecutive entries of a head take from their bounds. See lowerBound.
+type chunkCosines struct {
+	dots             []int32
+	scales, slacks   []float32
+	factor, constant float64
+}
 
-// computeOffsets returns, for each entry of scan from start to its depth, what its cosine takes from its bound. See lowerBound.
-// Beyond minReadCount entries a search that need not be exact also removes their slack, which hardly any entity has used up since the head was built.
-func (s *headReader) computeOffsets(scan *runScan, start int) []float64 {
-	if !s.headDefinition.HasVectorField {
-		return zeroOffsets[:]
+var (
+	zeroDots   [maxChunkLength]int32
+	zeroSlacks [maxChunkLength]float32
+	// noCosines takes nothing from any bound.
+	noCosines = chunkCosines{dots: zeroDots[:], scales: slices.Repeat([]float32{1}, maxChunkLength), slacks: zeroSlacks[:]}
+)
+
+func (c *chunkCosines) computeOffset(index int) float64 {
+	if c.scales[index] == 0 { // The vector is unknown.
+		return 0
 	}
-	m, a, run := &s.similarity, &s.approximation, scan.run
+	return float64(float32(c.dots[index])*c.scales[index])*c.factor + c.constant - float64(c.slacks[index])
+}
+
+// computeCosines returns those of the entries of scan from start to its depth.
+// Beyond minReadCount entries a search that need not be exact also removes their slack, which hardly any entity has used up since the head was built.
+func (s *headReader) computeCosines(scan *runScan, start int) *chunkCosines {
+	if !s.headDefinition.HasVectorField {
+		return &noCosines
+	}
+	m, a, run, length := &s.similarity, &s.approximation, scan.run, max(scan.depth-start, 0)
 	scan.dots = run.Vectors.ExtendDots(scan.dots, &m.prepared, scan.depth)
-	offsets, slacks := m.offsets[:max(scan.depth-start, 0)], zeroSlacks[:]
-	s.timer.chargeTime(len(offsets) * dotNanoseconds)
+	m.chunk = chunkCosines{scan.dots[start:], run.Vectors.Scales[start:], zeroSlacks[:], m.weight * float64(m.target.Scale()), m.weight * (cosineMargin - 1)}
+	s.timer.chargeTime(length * dotNanoseconds)
 	if a.isAllowed && start >= minReadCount && run == &s.head.Base {
-		slacks, a.isApplied = run.Slacks[start:], true
+		m.chunk.slacks, a.isApplied = run.Slacks[start:], true
 	}
 	for index := start; index < scan.depth && a.cosines.count < minCosineSamples; index++ {
 		a.cosines.add(s.getHeadCosine(scan, index))
 	}
-	a.readCount += len(offsets)
-	m.storeOffsets(offsets, scan.dots[start:], run.Vectors.Scales[start:], slacks)
-	return offsets
-}
-
-var zeroSlacks [maxChunkLength]float32
-
-//go:noinline
-func (m *similarity) storeOffsets(offsets []float64, dots []int32, scales, slacks []float32) {
-	// The margin covers the difference to vector.ToCosine, in rounding and in the clamp.
-	factor, constant := m.weight*float64(m.target.Scale()), m.weight*(cosineMargin-1)
-	dots, scales, slacks = dots[:len(offsets)], scales[:len(offsets)], slacks[:len(offsets)]
-	for index, scale := range scales {
-		offsets[index] = float64(float32(dots[index])*scale)*factor + constant - float64(slacks[index])
-		if scale == 0 { // The vector is unknown.
-			offsets[index] = 0
-		}
-	}
+	a.readCount += length
+	return &m.chunk
 }
 
 // moments summarizes a sample.

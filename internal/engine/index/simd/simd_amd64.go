@@ -1,6 +1,10 @@
 package simd
 
-import "golang.org/x/sys/cpu"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
+)
 
 // GODEBUG=cpu.avx2=off turns all off. The processors before VBMI lower their clocks for AVX-512.
 var (
@@ -57,3 +61,6 @@ func selectCodesVNNI(estimates *float32, masks *uint16, blocks *byte, blockCount
 
 //go:noescape
 func selectCodesAVX2(estimates *float32, masks *uint16, blocks *byte, blockCount, rowCount int, query *byte, offset, minimum float32)
+
+//go:noescape
+func selectGainsAVX2(passes *uint8, stepCount int, filter *GainFilter, columns unsafe.Pointer)

@@ -2,6 +2,8 @@
 
 package simd
 
+import "unsafe"
+
 // All stay false, so none of the functions below is called.
 var hasAVX2, hasAVX512, hasVNNI = false, false, false
 
@@ -42,3 +44,5 @@ func selectCodesVNNI(_ *float32, _ *uint16, _ *byte, _, _ int, _ *byte, _, _ flo
 func selectCodesAVX2(_ *float32, _ *uint16, _ *byte, _, _ int, _ *byte, _, _ float32) {
 	panic(unsupportedMessage)
 }
+
+func selectGainsAVX2(_ *uint8, _ int, _ *GainFilter, _ unsafe.Pointer) { panic(unsupportedMessage) }
