@@ -9,6 +9,7 @@ package ivf
 import (
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/feeddb/feeddb/internal/base/offheap"
 	"github.com/feeddb/feeddb/internal/engine/index/simd"
@@ -29,52 +30,65 @@ const (
 
 // Index is immutable.
 type Index struct {
-	Lists     []List
-	centroids Matrix
+	Lists        []List
+	sublists     []sublist // By list, and then by partition.
+	frequentKeys []uint64  // By partition.
+	centroids    Matrix
 	// spreads holds the root mean square of the residuals in each dimension. Dividing by it lets one step suit all dimensions.
 	spreads    []float32
 	blockBytes int
-	blocks     offheap.Buffer[byte] // Their labels are ranks, which ascend within a list.
+	blocks     offheap.Buffer[byte] // Their labels are ranks.
 }
 
 // List is the entries of one centroid.
 type List struct {
 	Length     int32
-	MiddleRank uint32
-	firstBlock int32
+	MiddleRank uint32 // Of its longest sublist.
 	// meanCosine is that of the entries with the centroid, which times meanCosine is the origin of their residuals.
 	meanCosine float32
 	meanStep   float32
 }
 
-// Source iterates over every stride-th rank of a segment that has a vector. A vector is valid until the next one.
-type Source func(stride int) iter.Seq2[uint32, vector.Vector]
+// Entry is an entry of a segment that has a vector.
+type Entry struct {
+	Rank   uint32
+	Vector vector.Vector // Valid until the next entry.
+	Key    uint64        // Decides its partition.
+}
 
-// unassigned stands for the list of a rank without a vector.
+// Source iterates over the entries among every stride-th rank.
+type Source func(stride int) iter.Seq[Entry]
+
+// unassigned stands for the sublist of a rank without a vector.
 const unassigned = -1
 
 // Build returns the index of about vectorCount vectors among rankCount ranks. It reads source three times, and leaves out
 // a rank that is absent in one of those passes.
 func Build(source Source, rankCount, vectorCount int) *Index {
 	listCount := max(min(vectorCount/meanListLength, int(listsPerRoot*math.Sqrt(float64(vectorCount)))), 1)
-	sample := readSample(source, max(vectorCount/(samplesPerList*listCount), 1))
+	sample, keyCounts := readSample(source, max(vectorCount/(samplesPerList*listCount), 1))
 	if len(sample) == 0 {
 		return &Index{}
 	}
 	centroids := trainCentroids(sample, min(listCount, len(sample)))
 	x := &Index{Lists: make([]List, len(centroids)), centroids: newMatrixOf(centroids), blockBytes: simd.MeasureCodeBlock(len(sample[0].Components()))}
-	listIndexes := offheap.NewBuffer[int32](rankCount)
-	defer listIndexes.Free()
-	x.assignLists(source, centroids, listIndexes.Items)
+	x.frequentKeys = findFrequentKeys(keyCounts, len(sample))
+	x.sublists = make([]sublist, len(x.Lists)*x.countPartitions())
+	sublistIndexes := offheap.NewBuffer[int32](rankCount)
+	defer sublistIndexes.Free()
+	x.assignLists(source, centroids, sublistIndexes.Items)
 	x.measureSpreads(sample, centroids)
-	x.encodeEntries(source, centroids, listIndexes.Items)
+	x.encodeEntries(source, centroids, sublistIndexes.Items)
 	return x
 }
 
-func readSample(source Source, stride int) (sample []vector.Vector) {
+func readSample(source Source, stride int) (sample []vector.Vector, keyCounts map[uint64]int) {
 	const chunkBytes = 256 << 10
 	var memory []byte
-	for _, next := range source(stride) {
+	keyCounts = map[uint64]int{}
+	for entry := range source(stride) {
+		next := entry.Vector
+		keyCounts[entry.Key]++
 		if len(next) > cap(memory)-len(memory) {
 			memory = make([]byte, 0, chunkBytes)
 		}
@@ -84,27 +98,27 @@ func readSample(source Source, stride int) (sample []vector.Vector) {
 	if len(sample) == 0 && stride > 1 { // The ranks with vectors follow a pattern.
 		return readSample(source, 1)
 	}
-	return sample
+	return sample, keyCounts
 }
 
-// assignLists sets listIndexes and the lists' positions, and allocates their blocks.
-func (x *Index) assignLists(source Source, centroids []vector.Vector, listIndexes []int32) {
-	for rank := range listIndexes {
-		listIndexes[rank] = unassigned
+// assignLists sets sublistIndexes, and allocates the blocks of empty sublists.
+func (x *Index) assignLists(source Source, centroids []vector.Vector, sublistIndexes []int32) {
+	for rank := range sublistIndexes {
+		sublistIndexes[rank] = unassigned
 	}
 	assigner := newAssigner(centroids)
-	for rank, next := range source(1) {
-		index, cosine := assigner.findNearest(next)
-		list := &x.Lists[index]
-		listIndexes[rank], list.Length = index, list.Length+1
+	for entry := range source(1) {
+		index, cosine := assigner.findNearest(entry.Vector)
+		list, sublistIndex := &x.Lists[index], int(index)*x.countPartitions()+x.findPartition(entry.Key)
+		sublistIndexes[entry.Rank], list.Length = int32(sublistIndex), list.Length+1
+		x.sublists[sublistIndex].end++
 		list.meanCosine += (cosine - list.meanCosine) / float32(list.Length)
 	}
-	blockCount := 0
-	for index := range x.Lists {
-		x.Lists[index].firstBlock = int32(blockCount)
-		blockCount += simd.CountBlocks(int(x.Lists[index].Length))
+	position := int32(0)
+	for index, counted := range x.sublists {
+		x.sublists[index], position = sublist{position, position}, position+counted.end
 	}
-	x.blocks = offheap.NewHugeBuffer[byte](blockCount * x.blockBytes)
+	x.blocks = offheap.NewHugeBuffer[byte](simd.CountBlocks(int(position)) * x.blockBytes)
 }
 
 func (x *Index) measureSpreads(sample, centroids []vector.Vector) {
@@ -125,25 +139,27 @@ func (x *Index) measureSpreads(sample, centroids []vector.Vector) {
 	}
 }
 
-func (x *Index) encodeEntries(source Source, centroids []vector.Vector, listIndexes []int32) {
+func (x *Index) encodeEntries(source Source, centroids []vector.Vector, sublistIndexes []int32) {
 	e := newEncoder(x.spreads)
 	for index := range x.Lists {
 		x.Lists[index].Length = 0
 	}
-	for rank, next := range source(1) {
-		if listIndexes[rank] == unassigned {
+	for entry := range source(1) {
+		index := int(sublistIndexes[entry.Rank])
+		if index == unassigned {
 			continue
 		}
-		list := &x.Lists[listIndexes[rank]]
-		step := e.encodeResidual(next, centroids[listIndexes[rank]], list.meanCosine)
-		position := int(list.firstBlock)*simd.BlockLength + int(list.Length)
-		simd.StoreCodes(x.blocks.Items[position/simd.BlockLength*x.blockBytes:], position%simd.BlockLength, e.codes, step, rank)
+		list, position := &x.Lists[index/x.countPartitions()], int(x.sublists[index].end)
+		step := e.encodeResidual(entry.Vector, centroids[index/x.countPartitions()], list.meanCosine)
+		simd.StoreCodes(x.blocks.Items[position/simd.BlockLength*x.blockBytes:], position%simd.BlockLength, e.codes, step, entry.Rank)
+		x.sublists[index].end++
 		list.Length++
 		list.meanStep += (step - list.meanStep) / float32(list.Length)
 	}
 	for index := range x.Lists {
 		if list := &x.Lists[index]; list.Length > 0 {
-			list.MiddleRank = x.loadRank(int(list.firstBlock)*simd.BlockLength + int(list.Length)/2)
+			longest := slices.MaxFunc(x.getSublists(index), func(a, b sublist) int { return int(a.end-a.start) - int(b.end-b.start) })
+			list.MiddleRank = x.loadRank(int(longest.start + (longest.end-longest.start)/2))
 		}
 	}
 }
@@ -189,7 +205,7 @@ func (e *encoder) encodeResidual(encoded, centroid vector.Vector, meanCosine flo
 
 // SizeBytes returns the memory of the index.
 func (x *Index) SizeBytes() int {
-	return len(x.blocks.Items) + len(x.Lists)*(24+len(x.spreads))
+	return len(x.blocks.Items) + len(x.Lists)*(20+len(x.spreads)) + 8*len(x.sublists)
 }
 
 // Free releases the memory. There must be no reader.

@@ -16,14 +16,14 @@ const (
 	// bestEntryDeviations is about the number of standard deviations by which the best entry of a list exceeds its mean.
 	bestEntryDeviations = 2
 
-	chunkBlocks = 16
-	// prefetchedBytes is the distance at which the kernels prefetch.
-	prefetchedBytes = 2304
+	chunkBlocks     = 16
+	prefetchedBytes = 6 << 10
 )
 
 // Scanner reads the lists of one Index for one target. It reuses its memory.
 type Scanner struct {
 	*Index
+	Partitions   PartitionSet // Those that it reads.
 	targetScale  float32
 	centroidDots []int32
 	// weighted is the target times the index's spreads. Its product with codes, plus offset and times their step, is in units of unit.
@@ -44,7 +44,7 @@ type Match struct {
 
 // Reset compares target, which prepared holds too, with the centroids of index.
 func (s *Scanner) Reset(index *Index, target vector.Vector, prepared *simd.DotQuery) {
-	s.Index, s.targetScale = index, target.Scale()
+	s.Index, s.Partitions, s.targetScale = index, AllPartitions, target.Scale()
 	s.centroidDots = index.centroids.ExtendDots(s.centroidDots[:0], prepared, len(index.Lists))
 	largest, squaredLength := float32(math.SmallestNonzeroFloat32), float32(0)
 	for dimension, spread := range index.spreads {
@@ -74,24 +74,40 @@ func (s *Scanner) EstimateBestCosine(list int) float32 {
 	return s.getMeanCosine(list) + bestEntryDeviations*s.deviation*s.Lists[list].meanStep
 }
 
-// PrefetchList precedes AppendMatches.
+// PrefetchPositions precedes PrefetchList.
+func (s *Scanner) PrefetchPositions(list int) { prefetch.Line(&s.sublists[list*s.countPartitions()]) }
+
+// PrefetchList precedes AppendMatches. The processor prefetches the rest of a long sublist by itself.
 func (s *Scanner) PrefetchList(list int) {
-	blocks := s.blocks.Items[int(s.Lists[list].firstBlock)*s.blockBytes:]
-	prefetch.Slice(blocks[:min(len(blocks), prefetchedBytes)])
+	for partition, entries := range s.getSublists(list) {
+		if s.Partitions>>partition&1 != 0 && entries.start < entries.end {
+			blocks := s.blocks.Items[int(entries.start)/simd.BlockLength*s.blockBytes : simd.CountBlocks(int(entries.end))*s.blockBytes]
+			prefetch.Slice(blocks[:min(len(blocks), prefetchedBytes)])
+		}
+	}
 }
 
 // AppendMatches appends the entries of a list that may reach the cosine which findMinCosine returns for the ranks from a given one on.
 func (s *Scanner) AppendMatches(matches []Match, list int, findMinCosine func(rank uint32) float64) []Match {
-	meanCosine, block := s.getMeanCosine(list), int(s.Lists[list].firstBlock)
-	end := block*simd.BlockLength + int(s.Lists[list].Length)
-	// The first ranks of a list have by far the highest bounds, so the first chunk is short.
-	for blockCount := 2; block*simd.BlockLength < end; block, blockCount = block+blockCount, chunkBlocks {
-		minCosine := findMinCosine(s.loadRank(block * simd.BlockLength))
+	for partition, entries := range s.getSublists(list) {
+		if s.Partitions>>partition&1 != 0 {
+			matches = s.appendSublistMatches(matches, entries, s.getMeanCosine(list), findMinCosine)
+		}
+	}
+	return matches
+}
+
+func (s *Scanner) appendSublistMatches(matches []Match, entries sublist, meanCosine float32, findMinCosine func(rank uint32) float64) []Match {
+	start, end := int(entries.start), int(entries.end)
+	// The first ranks of a sublist have by far the highest bounds, so the first chunk is short.
+	for blockCount := 2; start < end; blockCount = chunkBlocks {
+		minCosine, block := findMinCosine(s.loadRank(start)), start/simd.BlockLength
 		if minCosine > 1 {
 			break
 		}
 		masks := s.masks[:min(blockCount, simd.CountBlocks(end)-block)]
 		s.weighted.SelectCodes(s.estimates[:], masks, s.blocks.Items[block*s.blockBytes:], s.offset, (float32(minCosine)-meanCosine)/s.unit)
+		masks[0] &= math.MaxUint16 << (start % simd.BlockLength)
 		for offset, mask := range masks {
 			for ; mask != 0; mask &= mask - 1 {
 				if lane := offset*simd.BlockLength + bits.TrailingZeros16(mask); block*simd.BlockLength+lane < end {
@@ -99,6 +115,7 @@ func (s *Scanner) AppendMatches(matches []Match, list int, findMinCosine func(ra
 				}
 			}
 		}
+		start = (block + blockCount) * simd.BlockLength
 	}
 	return matches
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/ivf"
 	"github.com/feeddb/feeddb/internal/model/schema"
-	"github.com/feeddb/feeddb/internal/model/vector"
 )
 
 // Only searches in which similarity outweighs the base scores need an inverted file, so segments have none until one asks.
@@ -31,7 +30,9 @@ var processStart = time.Now()
 // invertedFileDemand records the vector fields whose inverted files searches use. It is safe for concurrent use.
 type invertedFileDemand struct {
 	requestedAt [schema.MaxFields]atomic.Int64 // In Unix seconds, by field.
-	isBuilding  atomic.Bool
+	// keyFields holds the InvertedFile.KeyField of new files, by field.
+	keyFields  [schema.MaxFields]atomic.Pointer[entity.Field]
+	isBuilding atomic.Bool
 	// creditRestoredAt is the time since processStart at which the scan credit is whole again. Concurrent updates may be lost.
 	creditRestoredAt atomic.Int64
 }
@@ -48,15 +49,28 @@ func (r *Ranking) SpendScanCredit(spent time.Duration) {
 	r.demand.creditRestoredAt.Store(int64(min(restoredAt, now+2*maxScanCredit*scanCreditDivisor)))
 }
 
+// InvertedFile is that of one vector field in one segment.
+type InvertedFile struct {
+	*ivf.Index
+	KeyField *entity.Field // The keyword field whose value keys decide the partitions, or nil.
+}
+
+// ProposeKeyField has the later inverted files of field partitioned by keyField, by which a search filters.
+func (r *Ranking) ProposeKeyField(field schema.FieldID, keyField *entity.Field) {
+	if r.demand.keyFields[field].Load() != keyField {
+		r.demand.keyFields[field].Store(keyField)
+	}
+}
+
 // invertedFiles holds those of one segment.
 type invertedFiles struct {
-	byField atomic.Pointer[[]*ivf.Index]
+	byField atomic.Pointer[[]*InvertedFile]
 	mutex   sync.Mutex // Guards isFreed and stores to byField.
 	isFreed bool
 }
 
 // FindInvertedFile returns nil if the segment has none for field.
-func (f *invertedFiles) FindInvertedFile(field schema.FieldID) *ivf.Index {
+func (f *invertedFiles) FindInvertedFile(field schema.FieldID) *InvertedFile {
 	if files := f.byField.Load(); files != nil && int(field) < len(*files) {
 		return (*files)[field]
 	}
@@ -64,7 +78,7 @@ func (f *invertedFiles) FindInvertedFile(field schema.FieldID) *ivf.Index {
 }
 
 // addInvertedFile takes the ownership of added.
-func (f *invertedFiles) addInvertedFile(field schema.FieldID, added *ivf.Index) {
+func (f *invertedFiles) addInvertedFile(field schema.FieldID, added *InvertedFile) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isFreed {
@@ -72,13 +86,13 @@ func (f *invertedFiles) addInvertedFile(field schema.FieldID, added *ivf.Index) 
 		return
 	}
 	files := slices.Clone(f.listInvertedFiles())
-	files = append(files, make([]*ivf.Index, max(int(field)+1-len(files), 0))...)
+	files = append(files, make([]*InvertedFile, max(int(field)+1-len(files), 0))...)
 	files[field] = added
 	f.byField.Store(&files)
 }
 
 // listInvertedFiles returns a list by field, with nil for none.
-func (f *invertedFiles) listInvertedFiles() []*ivf.Index {
+func (f *invertedFiles) listInvertedFiles() []*InvertedFile {
 	if files := f.byField.Load(); files != nil {
 		return *files
 	}
@@ -174,25 +188,26 @@ func (s *Segment) CountVectors(field schema.FieldID) int {
 }
 
 // buildInvertedFile reads the present vector of each slot. If that is not the entry's, the entry is outdated, and no search uses it.
-func (r *Ranking) buildInvertedFile(field schema.FieldID, taggedSlots []uint32, vectorCount int) *ivf.Index {
+func (r *Ranking) buildInvertedFile(field schema.FieldID, taggedSlots []uint32, vectorCount int) *InvertedFile {
 	if vectorCount == 0 {
-		return new(ivf.Index)
+		return &InvertedFile{Index: new(ivf.Index)}
 	}
-	return ivf.Build(func(stride int) iter.Seq2[uint32, vector.Vector] {
-		return func(yield func(uint32, vector.Vector) bool) {
+	keyField := r.demand.keyFields[field].Load()
+	return &InvertedFile{KeyField: keyField, Index: ivf.Build(func(stride int) iter.Seq[ivf.Entry] {
+		return func(yield func(ivf.Entry) bool) {
 			var yielder concurrency.Yielder
 			for start := 0; start < len(taggedSlots) && !r.isClosed.Load(); start += batchLength * stride {
-				if !r.visitVectors(field, taggedSlots[:min(start+batchLength*stride, len(taggedSlots))], start, stride, yield) {
+				if !r.visitVectors(field, keyField, taggedSlots[:min(start+batchLength*stride, len(taggedSlots))], start, stride, yield) {
 					return
 				}
 				yielder.Advance(64 * batchLength)
 			}
 		}
-	}, len(taggedSlots), vectorCount)
+	}, len(taggedSlots), vectorCount)}
 }
 
 // visitVectors passes the vectors of every stride-th rank from start on to visit, until that returns false.
-func (r *Ranking) visitVectors(id schema.FieldID, taggedSlots []uint32, start, stride int, visit func(uint32, vector.Vector) bool) (isComplete bool) {
+func (r *Ranking) visitVectors(id schema.FieldID, keyField *entity.Field, taggedSlots []uint32, start, stride int, visit func(ivf.Entry) bool) (isComplete bool) {
 	defer r.store.Epochs.Exit(r.store.Epochs.Enter())
 	layout := r.store.Layout()
 	for rank := start; rank < len(taggedSlots); rank += stride {
@@ -202,10 +217,16 @@ func (r *Ranking) visitVectors(id schema.FieldID, taggedSlots []uint32, start, s
 		r.store.PrefetchRecordOf(layout, taggedSlots[rank]&^risingFlag)
 	}
 	for rank := start; rank < len(taggedSlots); rank += stride {
-		if reference := layout.LoadReference(taggedSlots[rank] &^ risingFlag); reference != 0 {
-			if body, isPresent := r.store.Record(reference).Body(&layout.Fields[id]); isPresent && !visit(uint32(rank), body) {
-				return false
-			}
+		reference := layout.LoadReference(taggedSlots[rank] &^ risingFlag)
+		if reference == 0 {
+			continue
+		}
+		record, entry := r.store.Record(reference), ivf.Entry{Rank: uint32(rank)}
+		if keyField != nil {
+			entry.Key = layout.Fields[keyField.ID].ComputeValueKey(record)
+		}
+		if entry.Vector, _ = record.Body(&layout.Fields[id]); entry.Vector != nil && !visit(entry) {
+			return false
 		}
 	}
 	return true

@@ -71,10 +71,10 @@ func (s *Segment) Bound(rank uint32) float64 { return s.bounds[findStep(rank)] }
 // PrefetchBound prefetches the result of Bound.
 func (s *Segment) PrefetchBound(rank uint32) { prefetch.Line(&s.bounds[findStep(rank)]) }
 
-// PrefetchEntry prefetches the slot and the id key of rank.
-func (s *Segment) PrefetchEntry(rank uint32) {
+// PrefetchEntry prefetches the slot of rank, and its id key if needsIDKey is set.
+func (s *Segment) PrefetchEntry(rank uint32, needsIDKey bool) {
 	prefetch.Line(&s.slots.Items[rank])
-	if s.IDKeys.Items != nil {
+	if needsIDKey && s.IDKeys.Items != nil {
 		prefetch.Line(&s.IDKeys.Items[rank])
 	}
 }

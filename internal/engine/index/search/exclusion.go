@@ -36,6 +36,9 @@ func (e *exclusionSet) addList(keys query.KeyList) {
 	}
 }
 
+// mayExclude reports whether the ids of candidates are worth testing before their rows are read. Most scopes have all shards of the index.
+func (e *exclusionSet) mayExclude() bool { return e.keyCount > 0 || e.hasMetOtherShard }
+
 func (e *exclusionSet) isInScope(idKey uint64) bool {
 	return e.shards.Contains(shard.ForFingerprint(idKey, e.shardCount) % shard.MaxCount)
 }

@@ -5,8 +5,11 @@ import (
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/base/prefetch"
+	"github.com/feeddb/feeddb/internal/engine/index/entity"
 	"github.com/feeddb/feeddb/internal/engine/index/ivf"
 	"github.com/feeddb/feeddb/internal/engine/index/ranking"
+	"github.com/feeddb/feeddb/internal/model/query"
+	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
 // Where similarity outweighs the base scores, the order of ranks says little, and a search reads the lists of the segments' inverted
@@ -28,6 +31,8 @@ const (
 	scannedDivisor     = 10
 	minFileNanoseconds = 200_000
 	boostedCostFactor  = 8
+	// maxPartitionKeys is the length of the longest list of a filter that selects partitions.
+	maxPartitionKeys = 4
 	// flatCosine is the difference of cosines below which the base scores of the first ranks count as equal.
 	flatCosine = 0.1
 )
@@ -55,6 +60,7 @@ type fileScan struct {
 	cursor *cursor // Nil until plan is open, and if nothing matches.
 	// The search has read readListCount lists, and finally reads up to minListCount.
 	readListCount, minListCount int
+	plannedListCount            int // Counts its lists while scanSmallSegments selects them.
 }
 
 // countEntries returns the number of entries in the segments.
@@ -90,11 +96,38 @@ func (s *approximator) hasInvertedFiles() bool {
 	if entryCount < minFileEntries {
 		return false
 	}
+	if filter := s.findKeyFilter(nil); filter != nil {
+		s.ranking.ProposeKeyField(s.similarity.field.ID, filter.field)
+	}
 	s.ranking.RequestInvertedFiles(s.similarity.field.ID)
 	for _, target := range s.view.Segments {
 		coveredCount += target.Len() * toInt(target.FindInvertedFile(s.similarity.field.ID) != nil)
 	}
 	return 10*coveredCount >= 9*entryCount
+}
+
+// findKeyFilter returns the first filter that lists a few values of field, or of any keyword field for nil. It returns nil if there is none.
+func (s *approximator) findKeyFilter(field *entity.Field) *condition {
+	for index := range s.recordFilters {
+		filter := &s.recordFilters[index]
+		listsFewValues := filter.field.Type == schema.TypeKeyword && filter.operator == query.OperatorIn && filter.keys.Len() <= maxPartitionKeys
+		if listsFewValues && (field == nil || field.ID == filter.field.ID) {
+			return filter
+		}
+	}
+	return nil
+}
+
+// selectPartitions returns those of file that can hold a match.
+func (s *approximator) selectPartitions(file *ranking.InvertedFile) (partitions ivf.PartitionSet) {
+	filter := s.findKeyFilter(file.KeyField)
+	if filter == nil || file.KeyField == nil {
+		return ivf.AllPartitions
+	}
+	for _, key := range filter.keys.Elements() {
+		partitions |= file.FindPartition(max(key.Decode(), 1))
+	}
+	return partitions
 }
 
 // beginFileSearch reports whether there are files, and the current group has not used them yet.
@@ -214,8 +247,9 @@ func (s *approximator) newFileScan(target *ranking.Segment) *fileScan {
 		return nil
 	}
 	scan := s.files.scans.allocate()
-	scan.plan, scan.cursor, scan.readListCount, scan.minListCount = s.newPlan(target, 0), nil, 0, 0
-	scan.Reset(file, s.similarity.target, &s.similarity.prepared)
+	scan.plan, scan.cursor, scan.readListCount, scan.minListCount, scan.plannedListCount = s.newPlan(target, 0), nil, 0, 0, 0
+	scan.Reset(file.Index, s.similarity.target, &s.similarity.prepared)
+	scan.Partitions = s.selectPartitions(file)
 	s.timer.chargeTime(len(file.Lists) * (dotNanoseconds + probeNanoseconds))
 	return scan
 }
@@ -259,9 +293,7 @@ func (s *approximator) scanLists(minCount int) (isFinished bool) {
 			roundEnd = math.MaxInt
 		}
 		for ; len(lists) > 0 && f.scannedCount <= roundEnd && s.proposed.count() < targetCount; lists = lists[1:] {
-			if len(lists) > 1 {
-				f.scans.objects[lists[1].cursorIndex].PrefetchList(int(lists[1].rank))
-			}
+			f.prefetchLists(lists[1:])
 			s.scanList(f.scans.objects[lists[0].cursorIndex], int(lists[0].rank))
 		}
 		if s.evaluateFileMatches(); len(lists) == 0 {
@@ -279,9 +311,23 @@ func (s *approximator) scanLists(minCount int) (isFinished bool) {
 	return true
 }
 
+// prefetchLists precedes the scan of the list before next.
+func (f *fileSearch) prefetchLists(next []candidate) {
+	if len(next) > 1 {
+		f.scans.objects[next[1].cursorIndex].PrefetchPositions(int(next[1].rank))
+	}
+	if len(next) > 0 {
+		f.scans.objects[next[0].cursorIndex].PrefetchList(int(next[0].rank))
+	}
+}
+
 func (s *approximator) evaluateFileMatches() {
 	s.proposeFileMatches()
-	s.includeCandidates(s.proposed.take(s.top.threshold))
+	if taken := s.proposed.take(s.top.threshold); s.exclusions.mayExclude() {
+		s.includeCandidates(taken)
+	} else {
+		s.eligible = append(s.eligible, taken...)
+	}
 	s.proposed.reset()
 	s.evaluateEligible()
 }
@@ -309,10 +355,14 @@ func (s *approximator) scanSmallSegments() {
 		return scan.readListCount >= scan.minListCount
 	}
 	f.lists = append(f.lists[:0], s.proposed.sortRoughly(slices.DeleteFunc(f.lists, isSurplus))...)
-	for _, list := range f.lists {
-		if !isSurplus(list) && !s.timer.hasExpired {
-			s.scanList(f.scans.objects[list.cursorIndex], int(list.rank))
-		}
+	f.lists = slices.DeleteFunc(f.lists, func(list candidate) bool {
+		scan := f.scans.objects[list.cursorIndex]
+		scan.plannedListCount++
+		return scan.readListCount+scan.plannedListCount > scan.minListCount
+	})
+	for lists := f.lists; len(lists) > 0 && !s.timer.hasExpired; lists = lists[1:] {
+		f.prefetchLists(lists[1:])
+		s.scanList(f.scans.objects[lists[0].cursorIndex], int(lists[0].rank))
 	}
 	s.evaluateFileMatches()
 }
@@ -376,7 +426,7 @@ func (s *approximator) proposeFileMatches() {
 	earlierCount := len(s.proposed.boosted)
 	for _, match := range matches {
 		if bound := target.Bound(match.Rank); bound <= f.unreadBound {
-			target.PrefetchEntry(match.Rank)
+			target.PrefetchEntry(match.Rank, s.exclusions.mayExclude())
 			s.proposed.add(candidate{s.similarity.lowerBound(bound+f.boost, float64(match.Cosine)), match.Rank, f.matchedScan.cursor.index})
 		}
 	}

@@ -311,9 +311,8 @@ func toInt(condition bool) int {
 func (s *traverser) selectCandidates(lowestBound float64) {
 	selected := s.proposed.take(lowestBound)
 	s.selectedCount += len(selected)
-	// The head proposes no excluded entity, and most scopes have all shards of the index.
-	isInHead, mayExclude := s.head != nil && !s.hasLeftHead, s.exclusions.keyCount > 0 || s.exclusions.hasMetOtherShard
-	if isInHead || !mayExclude {
+	isInHead := s.head != nil && !s.hasLeftHead // That proposes no excluded entity.
+	if isInHead || !s.exclusions.mayExclude() {
 		s.eligible = append(s.eligible, selected...)
 		return
 	}
