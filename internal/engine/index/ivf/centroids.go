@@ -65,10 +65,10 @@ func newMatrixOf(vectors []vector.Vector) Matrix {
 
 // assigner finds about the nearest centroid of a vector. It is not safe for concurrent use.
 type assigner struct {
-	groups       []centroidGroup
-	groupCenters Matrix // Empty if there is one group.
+	groups       []centroidGroup // None is empty.
+	groupCenters Matrix // Of groups. It may be empty if there is one.
 	target       simd.DotQuery
-	dots         []int32
+	dots, centerDots []int32
 	yielder      concurrency.Yielder
 }
 
@@ -77,18 +77,13 @@ type centroidGroup struct {
 	indexes []int32 // Among all centroids.
 }
 
-// neighbour is an index with its dot product, in units of the target's scale.
-type neighbour struct {
-	index int32
-	dot   float32
-}
-
 func newAssigner(centroids []vector.Vector) *assigner {
 	a, dimensions := &assigner{groups: make([]centroidGroup, 1)}, len(centroids[0].Components())
+	var centers []vector.Vector
 	findGroup := func(vector.Vector) (int32, float32) { return 0, 0 }
 	if len(centroids) > maxUngroupedCount {
-		centers := trainCentroids(centroids, min(int(2*math.Sqrt(float64(len(centroids)))), maxUngroupedCount))
-		a.groups, a.groupCenters, findGroup = make([]centroidGroup, len(centers)), newMatrixOf(centers), newAssigner(centers).findNearest
+		centers = trainCentroids(centroids, min(int(2*math.Sqrt(float64(len(centroids)))), maxUngroupedCount))
+		a.groups, findGroup = make([]centroidGroup, len(centers)), newAssigner(centers).findNearest
 	}
 	for index, centroid := range centroids {
 		position, _ := findGroup(centroid)
@@ -99,48 +94,40 @@ func newAssigner(centroids []vector.Vector) *assigner {
 		group.Append(centroid)
 		group.indexes = append(group.indexes, int32(index))
 	}
+	a.groupCenters = NewMatrix(dimensions, len(centers))
+	for index, center := range centers {
+		if a.groups[index].indexes != nil {
+			a.groupCenters.Append(center)
+		}
+	}
+	a.groups = slices.DeleteFunc(a.groups, func(group centroidGroup) bool { return group.indexes == nil })
 	return a
 }
 
 // findNearest returns the index of a centroid, and its cosine with target.
 func (a *assigner) findNearest(target vector.Vector) (index int32, cosine float32) {
 	a.target.Reset(target.Components())
-	best := neighbour{dot: -math.MaxFloat32}
-	var memory [probedGroupCount]neighbour
-	for _, probed := range a.selectGroups(memory[:0]) {
-		group := &a.groups[probed.index]
+	a.centerDots = a.groupCenters.ExtendDots(a.centerDots[:0], &a.target, a.groupCenters.Len())
+	bestProduct := float32(-math.MaxFloat32)
+	for range min(probedGroupCount, len(a.groups)) {
+		group := a.takeNearestGroup()
 		a.dots = group.ExtendDots(a.dots[:0], &a.target, group.Len())
-		for position, scale := range group.Scales {
-			if dot := float32(a.dots[position]) * scale; dot > best.dot {
-				best = neighbour{group.indexes[position], dot}
-			}
+		if position, product := simd.FindLargestProduct(a.dots, group.Scales); product > bestProduct {
+			index, bestProduct = group.indexes[position], product
 		}
-		a.yielder.Advance(group.Len())
+		a.yielder.Advance(group.Len() / 4)
 	}
-	return best.index, best.dot * target.Scale()
+	return index, bestProduct * target.Scale()
 }
 
-// selectGroups fills the capacity of nearest with the groups that are nearest to the target, and not empty.
-func (a *assigner) selectGroups(nearest []neighbour) []neighbour {
+// takeNearestGroup returns the nearest of the groups that it has not returned for the target yet.
+func (a *assigner) takeNearestGroup() *centroidGroup {
 	if len(a.groups) == 1 {
-		return append(nearest, neighbour{})
+		return &a.groups[0]
 	}
-	a.dots = a.groupCenters.ExtendDots(a.dots[:0], &a.target, len(a.groups))
-	minDot := float32(-math.MaxFloat32)
-	for index, scale := range a.groupCenters.Scales {
-		dot := float32(a.dots[index]) * scale
-		if dot <= minDot || a.groups[index].indexes == nil {
-			continue
-		}
-		nearest = append(nearest[:min(len(nearest), cap(nearest)-1)], neighbour{int32(index), dot})
-		for position := len(nearest) - 1; position > 0 && nearest[position-1].dot < dot; position-- {
-			nearest[position], nearest[position-1] = nearest[position-1], nearest[position]
-		}
-		if len(nearest) == cap(nearest) {
-			minDot = nearest[len(nearest)-1].dot
-		}
-	}
-	return nearest
+	index, _ := simd.FindLargestProduct(a.centerDots, a.groupCenters.Scales)
+	a.centerDots[index] = math.MinInt32
+	return &a.groups[index]
 }
 
 // trainCentroids runs spherical k-means. It starts from count evenly spaced elements of sample, which has at least that many.

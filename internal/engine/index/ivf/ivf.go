@@ -22,9 +22,8 @@ const (
 	listsPerRoot   = 4
 	samplesPerList = 32
 
-	// A code is a component of a residual, in steps of the residual's root mean square, plus codeCenter and rounded.
+	// A code is a component of a residual, in steps of the residual's root mean square, plus simd.CodeCenter and rounded.
 	// That step has the least error for normally distributed components: codeError steps, as a standard deviation.
-	codeCenter = simd.MaxCode / 2.0
 	codeError  = 0.37
 )
 
@@ -169,38 +168,31 @@ func (x *Index) loadRank(position int) uint32 {
 	return simd.LoadLabel(x.blocks.Items, (position/simd.BlockLength+1)*x.blockBytes, position%simd.BlockLength)
 }
 
-// encoder holds the memory of encodeResidual.
+// encoder holds the memory of encodeResidual. Its lists are padded with zeros to whole rows of codes.
 type encoder struct {
-	inverseSpreads, residual []float32
-	codes                    []uint8
+	inverseSpreads, residuals []float32
+	components, origin        []byte
+	codes                     []uint8
 }
 
 func newEncoder(spreads []float32) *encoder {
-	e := &encoder{residual: make([]float32, len(spreads)), codes: make([]uint8, len(spreads)+-len(spreads)&(simd.CodeRowDimensions-1))}
-	for _, spread := range spreads {
-		e.inverseSpreads = append(e.inverseSpreads, 1/spread)
+	length := len(spreads) + -len(spreads)&(simd.CodeRowDimensions-1)
+	e := &encoder{make([]float32, length), make([]float32, length), make([]byte, length), make([]byte, length), make([]uint8, length)}
+	for dimension, spread := range spreads {
+		e.inverseSpreads[dimension] = 1 / spread
 	}
 	return e
 }
 
 // encodeResidual sets codes, and returns the step with which they estimate the product of the residual and any target without bias.
 func (e *encoder) encodeResidual(encoded, centroid vector.Vector, meanCosine float32) (step float32) {
-	residuals := e.residual
-	components, origin, inverseSpreads := encoded.Components()[:len(residuals)], centroid.Components()[:len(residuals)], e.inverseSpreads[:len(residuals)]
-	scale, originScale, squaredLength := encoded.Scale(), centroid.Scale()*meanCosine, float32(0)
-	for dimension := range residuals {
-		residual := (float32(int8(components[dimension]))*scale - float32(int8(origin[dimension]))*originScale) * inverseSpreads[dimension]
-		residuals[dimension], squaredLength = residual, squaredLength+residual*residual
-	}
+	dimensions := copy(e.components, encoded.Components())
+	copy(e.origin, centroid.Components())
+	squaredLength := simd.ComputeResiduals(e.residuals, e.components, e.origin, e.inverseSpreads, encoded.Scale(), centroid.Scale()*meanCosine)
 	if squaredLength < 1e-12 {
 		return 0
 	}
-	inverseStep, product, codes := float32(math.Sqrt(float64(len(residuals))/float64(squaredLength))), float32(0), e.codes[:len(residuals)]
-	for dimension, residual := range residuals {
-		code := min(max(int32(residual*inverseStep+codeCenter+0.5), 0), simd.MaxCode)
-		codes[dimension], product = uint8(code), product+(float32(code)-codeCenter)*residual
-	}
-	return squaredLength / product
+	return squaredLength / simd.RoundToCodes(e.codes, e.residuals, float32(math.Sqrt(float64(dimensions)/float64(squaredLength))))
 }
 
 // SizeBytes returns the memory of the index.

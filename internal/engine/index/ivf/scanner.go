@@ -57,7 +57,7 @@ func (s *Scanner) Reset(index *Index, target vector.Vector, prepared *simd.DotQu
 	}
 	s.weighted.Reset(s.components)
 	s.unit, s.deviation = largest/vector.MaxComponent*s.targetScale, float32(math.Sqrt(float64(squaredLength)))*s.targetScale
-	s.offset = errorMargin*codeError*s.deviation/s.unit - codeCenter*float32(s.weighted.Sum())
+	s.offset = errorMargin*codeError*s.deviation/s.unit - simd.CodeCenter*float32(s.weighted.Sum())
 }
 
 // GetCentroidCosine returns the cosine of the target and the centroid of a list.

@@ -13,6 +13,8 @@ const (
 	CodeRowDimensions = 16
 	// MaxCode is the highest code, which is also the mask of one.
 	MaxCode = 3
+	// CodeCenter is the code that stands for 0.
+	CodeCenter = MaxCode / 2.0
 )
 
 // MeasureCodeBlock returns the size of a block of codes.

@@ -79,20 +79,26 @@ func (b *DotBlocks) AppendFrom(source *DotBlocks, index int) {
 // DotQuery is a vector of int8 that is prepared for the kernels. It reuses its memory.
 type DotQuery struct {
 	components []byte // Padded with zeros to a multiple of CodeRowDimensions.
-	magnitudes []byte // Of components.
+	magnitudes []byte // Of components. The VNNI kernels need none.
+	ones []byte
 	sum        int32
 }
 
 // Reset replaces the vector. No component is -128.
 func (q *DotQuery) Reset(components []byte) {
 	q.components = append(append(q.components[:0], components...), make([]byte, -len(components)&(CodeRowDimensions-1))...)
-	q.magnitudes = slices.Grow(q.magnitudes[:0], len(q.components))[:len(q.components)]
-	magnitudes, sum := q.magnitudes, int32(0)
+	for len(q.ones) < len(q.components) {
+		q.ones = append(q.ones, 1)
+	}
+	if q.sum = ComputeDot(q.components, q.ones); hasVNNI {
+		return
+	}
+	magnitudes := slices.Grow(q.magnitudes[:0], len(q.components))[:len(q.components)]
 	for index, component := range q.components {
 		value := int32(int8(component))
-		magnitudes[index], sum = byte((value^(value>>31))-(value>>31)), sum+value // Unlike max, that takes no branch.
+		magnitudes[index] = byte((value ^ (value >> 31)) - (value >> 31)) // Unlike max, that takes no branch.
 	}
-	q.sum = sum
+	q.magnitudes = magnitudes
 }
 
 // ComputeDots stores the product of query and each vector from the block firstBlock on. The length of dots is a positive multiple of BlockLength.

@@ -64,3 +64,12 @@ func selectCodesAVX2(estimates *float32, masks *uint16, blocks *byte, blockCount
 
 //go:noescape
 func selectGainsAVX2(passes *uint8, stepCount int, filter *GainFilter, columns unsafe.Pointer)
+
+//go:noescape
+func computeResidualsAVX2(residuals *float32, left, right *byte, factors *float32, count int, leftScale, rightScale float32) float32
+
+//go:noescape
+func roundToCodesAVX2(codes *uint8, residuals *float32, count int, factor float32) float32
+
+//go:noescape
+func findLargestProductAVX2(dots *int32, scales *float32, count int) (index int, product float32)

@@ -46,3 +46,13 @@ func selectCodesAVX2(_ *float32, _ *uint16, _ *byte, _, _ int, _ *byte, _, _ flo
 }
 
 func selectGainsAVX2(_ *uint8, _ int, _ *GainFilter, _ unsafe.Pointer) { panic(unsupportedMessage) }
+
+func computeResidualsAVX2(_ *float32, _, _ *byte, _ *float32, _ int, _, _ float32) float32 {
+	panic(unsupportedMessage)
+}
+
+func roundToCodesAVX2(_ *uint8, _ *float32, _ int, _ float32) float32 { panic(unsupportedMessage) }
+
+func findLargestProductAVX2(_ *int32, _ *float32, _ int) (index int, product float32) {
+	panic(unsupportedMessage)
+}
