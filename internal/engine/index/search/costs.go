@@ -13,6 +13,11 @@ func (s *traverser) reportVisits() {
 			plan.segment.AddVisitCost(costSampleInterval * (segmentNanoseconds + plan.lookupCount*lookupNanoseconds))
 		}
 	}
+	if s.similarity.hasTarget() && s.files.isStarted {
+		for _, scan := range s.files.scans.allocated() {
+			scan.plan.segment.AddVisitCost(costSampleInterval * (fileScanNanoseconds + scan.readListCount*listNanoseconds))
+		}
+	}
 }
 
 // findSource returns the segment and rank of a candidate, or nil if it comes from a memtable.

@@ -2,6 +2,7 @@ package search
 
 import (
 	"math"
+"math/rand/v2"
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/engine/index/head"
@@ -19,6 +20,9 @@ const (
 	composedCostFactor = 4
 	// maxSummedGrowthEntries is the length from which summed boosts do not grow a head, because a sumScan of the segments is faster.
 	maxSummedGrowthEntries = 6000
+	// vectorHeadSampleInterval searches without a head with vectors cost about as much as its build. They count whether or not they
+	// find one: under many writes, a head that is built in the background is outdated before it is finished.
+	vectorHeadSampleInterval = 4
 )
 
 // Most searches of a ranking end within its best entries, but would have to plan every segment to find them. headReader
@@ -60,6 +64,9 @@ func (s *headReader) findHead(cache *head.Cache) {
 	s.headEntry = cache.FindEntry(&s.headDefinition)
 	if s.headEntry == nil {
 		return
+	}
+	if s.headDefinition.HasVectorField && rand.IntN(vectorHeadSampleInterval) == 0 {
+		s.headEntry.MarkPopular()
 	}
 	if found := s.headEntry.LoadHead(s.getHeadSource()); found == nil {
 		s.startHeadBuild(s.headEntry.RecordMiss(s.view))
@@ -177,6 +184,9 @@ func (s *headReader) reportHeadCosts() {
 	factor := 1
 	if s.isComposed {
 		factor = composedCostFactor
+	}
+	if s.headDefinition.HasVectorField { // Each entry of its second half would have been a row.
+		s.headEntry.AddSavedCost(max(s.baseScan.topDepth-len(s.head.Base.Entries)/2, 0) * candidateNanoseconds)
 	}
 	switch {
 	case s.hasLeftHead:

@@ -31,6 +31,9 @@ const (
 	scannedDivisor     = 10
 	minFileNanoseconds = 200_000
 	boostedCostFactor  = 8
+	// A segment's file costs a search fileScanNanoseconds, and listNanoseconds for each list with the rows that it proposes.
+	fileScanNanoseconds = 4000
+	listNanoseconds     = 2000
 	// maxPartitionKeys is the length of the longest list of a filter that selects partitions.
 	maxPartitionKeys = 4
 	// flatCosine is the difference of cosines below which the base scores of the first ranks count as equal.

@@ -7,14 +7,18 @@ import (
 	"github.com/feeddb/feeddb/internal/model/vector"
 )
 
-// memtableChunkLength is the number of consecutive entries whose products a search computes together.
-const memtableChunkLength = 16 * simd.BlockLength
+const (
+	// memtableChunkLength is the number of consecutive entries whose products a search computes together.
+	memtableChunkLength      = 16 * simd.BlockLength
+	memtableChunkNanoseconds = 6000 // With the tests of its entries.
+)
 
 // memtableCosines holds the products of the target and one chunk of a memtable's copied vectors.
 type memtableCosines struct {
 	generation ranking.Generation // 0 before the first entry of a search.
 	vectors    *ivf.Matrix        // Of that memtable. It may be nil.
 	chunk      int
+	chunkCount int // Of the search.
 	dots       [memtableChunkLength]int32
 }
 
@@ -30,9 +34,16 @@ func (s *traverser) findEntryCosine(sequence ranking.Sequence) float64 {
 	}
 	if chunk := index / memtableChunkLength; chunk != c.chunk {
 		start := chunk * memtableChunkLength
-		c.chunk = chunk
+		c.chunk, c.chunkCount = chunk, c.chunkCount+1
 		c.vectors.ComputeDots(c.dots[:min(memtableChunkLength, c.vectors.Len()-start)], &m.prepared, start/simd.BlockLength)
-		s.timer.chargeTime(memtableChunkLength * dotNanoseconds)
+		s.timer.chargeTime(memtableChunkNanoseconds)
 	}
 	return vector.ToCosine(c.dots[index%memtableChunkLength], m.target.Scale(), c.vectors.Scales[index])
+}
+
+// reportMemtableCosines has the open memtable sealed early once that saves time. One chunk costs no more than the segment that would replace it.
+func (s *traverser) reportMemtableCosines() {
+	if count := s.memtableCosines.chunkCount; count > 1 {
+		s.ranking.AddMemtableCost((count - 1) * memtableChunkNanoseconds)
+	}
 }

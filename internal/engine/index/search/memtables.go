@@ -9,7 +9,7 @@ func (s *traverser) searchMemtables() {
 		start = 0
 	}
 	usesVectorCopies := s.similarity.hasTarget() && s.plan.Similarity.Dimensions <= maxHeadDimensions
-	s.memtableCosines.generation = 0
+	s.memtableCosines.generation, s.memtableCosines.chunkCount = 0, 0
 	for sequence, entry := range s.view.FindEntries(start, end, &s.signature, &s.entryIndexes) {
 		if isInHead := sequence < s.memtableStart && entry.Bound > s.head.ResumeBound; isInHead {
 			continue
@@ -30,6 +30,7 @@ func (s *traverser) searchMemtables() {
 	}
 	s.evaluateSlots()
 	count := s.candidateCount - earlierCount
+	s.reportMemtableCosines()
 	if nanoseconds := s.timer.total - earlierTime; s.words.isActive() && nanoseconds > maxBatchLength*candidateNanoseconds {
 		s.ranking.AddMemtableCost(nanoseconds)
 	} else if count > maxBatchLength {
