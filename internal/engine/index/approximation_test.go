@@ -410,3 +410,24 @@ func TestNewVectorIsFoundInASmallSegment(t *testing.T) {
 		}
 	}
 }
+
+// The files are divided by the languages 0, 1 and 2, and the rare ones share a partition.
+func TestRecallOfEachPartition(t *testing.T) {
+	t.Parallel()
+	const itemCount = 60_000
+	set := drawVectorSet(itemCount, 30, true)
+	f, c := newRecallFixture(t, set, Options{}), recallCase{"flat", 1, 20, 0}
+	f.prepareCase(c)
+	for number, numbers := range set.items {
+		f.putItemWithLanguage(number, numbers, []string{"0", "1", "2", fmt.Sprint("rare", number/4%5)}[number%4])
+	}
+	f.prepareCase(c)
+	for _, languages := range [][]string{{"1"}, {"0", "2"}, {"rare0", "rare1", "rare2", "2"}, {"rare0", "rare1", "rare2", "rare3"}, nil} {
+		f.adjustPlan = func(plan *query.Plan) {
+			if plan.Filters = nil; languages != nil {
+				plan.Filters = []query.Condition{f.newInCondition("language", languages...)}
+			}
+		}
+		f.checkRecall(c)
+	}
+}

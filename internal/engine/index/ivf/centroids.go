@@ -65,11 +65,11 @@ func newMatrixOf(vectors []vector.Vector) Matrix {
 
 // assigner finds about the nearest centroid of a vector. It is not safe for concurrent use.
 type assigner struct {
-	groups       []centroidGroup // None is empty.
-	groupCenters Matrix // Of groups. It may be empty if there is one.
-	target       simd.DotQuery
+	groups           []centroidGroup // None is empty.
+	groupCenters     Matrix          // Of groups. It may be empty if there is one.
+	target           simd.DotQuery
 	dots, centerDots []int32
-	yielder      concurrency.Yielder
+	yielder          concurrency.Yielder
 }
 
 type centroidGroup struct {

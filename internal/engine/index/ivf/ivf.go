@@ -24,7 +24,7 @@ const (
 
 	// A code is a component of a residual, in steps of the residual's root mean square, plus simd.CodeCenter and rounded.
 	// That step has the least error for normally distributed components: codeError steps, as a standard deviation.
-	codeError  = 0.37
+	codeError = 0.37
 )
 
 // Index is immutable.

@@ -46,14 +46,17 @@ type Match struct {
 func (s *Scanner) Reset(index *Index, target vector.Vector, prepared *simd.DotQuery) {
 	s.Index, s.Partitions, s.targetScale = index, AllPartitions, target.Scale()
 	s.centroidDots = index.centroids.ExtendDots(s.centroidDots[:0], prepared, len(index.Lists))
-	largest, squaredLength := float32(math.SmallestNonzeroFloat32), float32(0)
+	components, largestBits, squaredLength := target.Components(), uint32(0), float32(0)
 	for dimension, spread := range index.spreads {
-		weighted := float32(int8(target.Components()[dimension])) * spread
-		largest, squaredLength = max(largest, weighted, -weighted), squaredLength+weighted*weighted
+		weighted := float32(int8(components[dimension])) * spread
+		largestBits, squaredLength = max(largestBits, math.Float32bits(weighted)&math.MaxInt32), squaredLength+weighted*weighted // The bits of magnitudes have their order.
 	}
+	largest := math.Float32frombits(largestBits) // It is positive, as every spread is.
+	factor := vector.MaxComponent / largest
 	s.components = slices.Grow(s.components[:0], len(index.spreads))[:len(index.spreads)]
 	for dimension, spread := range index.spreads {
-		s.components[dimension] = byte(int8(math.RoundToEven(float64(float32(int8(target.Components()[dimension])) * spread / largest * vector.MaxComponent))))
+		const offset = vector.MaxComponent + 1 // It makes the number positive, so that a conversion rounds down.
+		s.components[dimension] = byte(int32(float32(int8(components[dimension]))*spread*factor+offset+0.5) - offset)
 	}
 	s.weighted.Reset(s.components)
 	s.unit, s.deviation = largest/vector.MaxComponent*s.targetScale, float32(math.Sqrt(float64(squaredLength)))*s.targetScale

@@ -2,7 +2,7 @@ package search
 
 import (
 	"math"
-"math/rand/v2"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/engine/index/head"

@@ -316,11 +316,11 @@ func (s *approximator) scanLists(minCount int) (isFinished bool) {
 
 // prefetchLists precedes the scan of the list before next.
 func (f *fileSearch) prefetchLists(next []candidate) {
-	if len(next) > 1 {
-		f.scans.objects[next[1].cursorIndex].PrefetchPositions(int(next[1].rank))
+	if len(next) > 3 {
+		f.scans.objects[next[3].cursorIndex].PrefetchPositions(int(next[3].rank))
 	}
-	if len(next) > 0 {
-		f.scans.objects[next[0].cursorIndex].PrefetchList(int(next[0].rank))
+	if len(next) > 1 {
+		f.scans.objects[next[1].cursorIndex].PrefetchList(int(next[1].rank))
 	}
 }
 
@@ -353,11 +353,11 @@ func (f *fileSearch) setMinListCounts() (isAnyShort bool) {
 // scanSmallSegments reads the best unread lists of each scan, up to its minListCount.
 func (s *approximator) scanSmallSegments() {
 	f := &s.files
-	isSurplus := func(list candidate) bool {
-		scan := f.scans.objects[list.cursorIndex]
-		return scan.readListCount >= scan.minListCount
+	shortScans := uint64(0)
+	for index, scan := range f.scans.allocated() {
+		shortScans |= uint64(toInt(scan.readListCount < scan.minListCount)) << (index % 64)
 	}
-	f.lists = append(f.lists[:0], s.proposed.sortRoughly(slices.DeleteFunc(f.lists, isSurplus))...)
+	f.lists = append(f.lists[:0], s.proposed.sortRoughly(keepListsOf(f.lists, shortScans))...)
 	f.lists = slices.DeleteFunc(f.lists, func(list candidate) bool {
 		scan := f.scans.objects[list.cursorIndex]
 		scan.plannedListCount++
@@ -368,6 +368,18 @@ func (s *approximator) scanSmallSegments() {
 		s.scanList(f.scans.objects[lists[0].cursorIndex], int(lists[0].rank))
 	}
 	s.evaluateFileMatches()
+}
+
+// keepListsOf returns, in the memory of lists, those whose scan has its bit, modulo 64, in scans.
+//
+//go:noinline
+func keepListsOf(lists []candidate, scans uint64) []candidate {
+	count := 0
+	for _, list := range lists {
+		lists[count] = list
+		count += int(scans >> (list.cursorIndex % 64) & 1)
+	}
+	return lists[:count]
 }
 
 // takeBestLists removes about an eighth of the lists, or all of a few, and returns them in order. Few searches need more.

@@ -80,7 +80,7 @@ func (b *DotBlocks) AppendFrom(source *DotBlocks, index int) {
 type DotQuery struct {
 	components []byte // Padded with zeros to a multiple of CodeRowDimensions.
 	magnitudes []byte // Of components. The VNNI kernels need none.
-	ones []byte
+	ones       []byte
 	sum        int32
 }
 
