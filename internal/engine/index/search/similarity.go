@@ -100,6 +100,9 @@ func (scan *runScan) prefetchScore(index int) {
 	prefetch.Line(&scan.dots[index])
 	prefetch.Line(&scan.run.Vectors.Scales[index])
 	prefetch.Line(&scan.masks[index])
+	if index < len(scan.run.ValueKeys) {
+		prefetch.Line(&scan.run.ValueKeys[index])
+	}
 	if index < len(scan.sums) {
 		prefetch.Line(&scan.sums[index])
 	}
