@@ -82,6 +82,8 @@ func (q *sequencer) receivePushedRun(link *link, run *pushedRun, isAwaited bool)
 	}
 	if !run.isRelayed {
 		link.pushedStream, stream.originPeer, stream.isAwaitedByOrigin = stream, link.peer, isAwaited
+	} else {
+		stream.relayedAt = q.now
 	}
 	if !q.tryAppendOrdered(stream, &run.Run, PipelineLive) {
 		q.reorderBuffer.add(q.now, stream, run.Run)

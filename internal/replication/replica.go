@@ -183,8 +183,9 @@ type streamState struct {
 	overdue    uint64 // The same at the tick before. Entries up to it are fetched, not awaited.
 	isFetching bool   // Invariant: set exactly while a fetch in flight requests the stream.
 
-	heldSet         *heldSet // Invariant: not nil exactly while the stream is in sequencer.heldStreams.
-	releasedThrough uint64   // No counter set up to this position is held again.
+	heldSet         *heldSet      // Invariant: not nil exactly while the stream is in sequencer.heldStreams.
+	releasedThrough uint64        // No counter set up to this position is held again.
+	relayedAt       time.Duration // When a member other than the origin last pushed entries of this stream, or 0.
 
 	early earlyProgress
 

@@ -143,10 +143,15 @@ func (q *sequencer) findWitness(stream *streamState, sequence uint64) (witness *
 	return witness
 }
 
-// findTargets fills in the witness's positions that do not precede an entry in pipelineID. Without a witness there is nothing to wait for.
+// findTargets fills in the witness's positions that do not precede an entry in pipelineID.
+// Without a witness there is nothing to wait for, unless a member has just relayed the stream, and will report the set once it has committed it.
 func (q *sequencer) findTargets(stream *streamState, set *heldSet, pipelineID Pipeline) {
 	witness := q.findWitness(stream, set.sequence)
-	if set.hasTargets = witness == nil || witness.peer.isInOrder; witness == nil || !set.hasTargets {
+	if witness == nil {
+		set.hasTargets = stream.relayedAt == 0 || q.now-stream.relayedAt > maxCommitDelay+maxHeartbeatGap
+		return
+	}
+	if set.hasTargets = witness.peer.isInOrder; !set.hasTargets {
 		return
 	}
 	set.coveredThrough = stream.remotes[witness.index].committed

@@ -111,8 +111,16 @@ func (w *world) runCounterSets(t *testing.T, run counterSetRun) {
 	}
 }
 
+var briefOutageRun = counterSetRun{fetchSizes: []int{2000, 1 << 20}, duration: 10 * time.Second, maxCheckedLag: replication.StaleAfter}
+
 func TestCounterSetsFollowTheirIncrementsUnderFaults(t *testing.T) {
-	runCounterSetSeeds(t, *seedCount/10, counterSetRun{fetchSizes: []int{2000, 1 << 20}, duration: 10 * time.Second, maxCheckedLag: replication.StaleAfter})
+	runCounterSetSeeds(t, *seedCount/10, briefOutageRun)
+}
+
+// In this seed b0 is cut off from c0, and a0 relays a set of c0 before it has committed it.
+func TestRelayedCounterSetWaitsForTheReportOfItsRelay(t *testing.T) {
+	_, err := runWorld(102, nil, func(w *world) { w.runCounterSets(t, briefOutageRun) })
+	assertion.RequireNoError(t, err)
 }
 
 func TestCounterSetsFollowTheirIncrementsOnStaleReplicas(t *testing.T) {
