@@ -218,33 +218,43 @@ func TestWriteOfCutOffRouterIsInTheOtherRoutersFeed(t *testing.T) {
 		}
 	}
 	for name, definition := range map[string]api.Schema{
-		"videos": {Fields: map[string]api.Field{"views": {Type: "counter"}}, RankProfiles: map[string]api.RankProfile{"top": {Weights: map[string]float64{"views": 1}}}},
+		"videos": {Fields: map[string]api.Field{"title": {Type: "keyword"}, "views": {Type: "counter"}}, RankProfiles: map[string]api.RankProfile{"top": {Weights: map[string]float64{"views": 1}}}},
 		"users":  {Fields: map[string]api.Field{"hidden": {Type: "set"}}},
 	} {
 		_, err := v.router.PutSchema(t.Context(), name, definition)
 		assertion.RequireNoError(t, err)
 	}
 	for number := range 2 * itemCount {
-		v.write(api.Op{Collection: "videos", ID: fmt.Sprint(itemMarker, number), Initial: map[string]int64{"views": 1}})
+		v.write(api.Op{Collection: "videos", ID: fmt.Sprint(itemMarker, number), Set: map[string]any{"title": "a"}})
 	}
-	hideAndQuery := func() {
-		for range itemCount {
+	// checkedCount counts the pages that are not degraded, and have the viewer from this region.
+	hideAndQuery := func(count int) (checkedCount int) {
+		for range count {
 			item := fmt.Sprint(itemMarker, len(v.hidden))
 			v.hidden = append(v.hidden, item)
 			v.write(api.Op{Collection: "users", ID: v.viewers[0], Add: map[string][]string{"hidden": {item}}})
 			page, _ := routers[1].Query(t.Context(), api.QueryRequest{
-				Collection: "videos", Limit: 2 * itemCount, DeadlineMS: 2000, Viewer: &api.Viewer{Collection: "users", ID: v.viewers[0]}, Exclude: &api.Exclude{ViewerFields: []string{"hidden"}},
+				Collection: "videos", Limit: 2 * itemCount, Explain: true, DeadlineMS: 2000, Viewer: &api.Viewer{Collection: "users", ID: v.viewers[0]}, Exclude: &api.Exclude{ViewerFields: []string{"hidden"}},
 			})
-			if page != nil && !page.Degraded && slices.ContainsFunc(page.Hits, func(hit api.Hit) bool { return hit.ID == item }) {
-				t.Errorf("the page with %+v shows the hidden item %s", page.Coverage, item)
+			isRemoteLookup := func(call api.CallTrace) bool { return call.ViewerLookup && call.Outcome == "ok" && call.Node[0] != 'a' }
+			switch {
+			case page == nil || page.Degraded:
+			case slices.ContainsFunc(page.Explain, isRemoteLookup) && slices.Contains(page.RemoteShards, 0):
+			default:
+				if checkedCount++; len(page.Hits) != 2*itemCount-len(v.hidden) {
+					t.Errorf("the page has %d hits after %d of %d items were hidden", len(page.Hits), len(v.hidden), 2*itemCount)
+				}
 			}
 		}
+		return checkedCount
 	}
 	assertion.RequireNoError(t, cluster.AddPartition(fault.Partition{From: "a-router-0", To: viewerNode}))
-	assertion.RequireNoError(t, cluster.AddPartition(fault.Partition{From: "b", To: viewerNode})) // It gets the origin's entries late, through c.
-	hideAndQuery()
+	assertion.RequireNoError(t, cluster.AddPartition(fault.Partition{From: "b", To: viewerNode})) // It cannot get the origin's entries in time, and must turn stale.
+	hideAndQuery(3)
 	assertion.RequireNoError(t, cluster.Heal())
 	v.stopViewerNode()
 	assertion.RequireNoError(t, cluster.AddPartition(fault.Partition{From: "a-router-0", To: copyNode}))
-	hideAndQuery()
+	if hideAndQuery(itemCount) == 0 {
+		t.Errorf("none of %d pages has the viewer from the copy", itemCount)
+	}
 }
