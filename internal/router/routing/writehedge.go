@@ -8,8 +8,13 @@ import (
 	"github.com/feeddb/feeddb/internal/rpc/storageapi"
 )
 
-// writeHedgeDelay is how long beyond the round trip to its partner an origin may take. It exceeds the usual commits and pauses.
-const writeHedgeDelay = 60 * time.Millisecond
+const (
+	// writeHedgeDelay is how long beyond the round trip to its partner an origin may take. It exceeds the usual commits and pauses.
+	writeHedgeDelay = 60 * time.Millisecond
+	// writeStallDelay exceeds TCP's first retransmission timeout. Under packet loss most overdue calls end by then, and the
+	// others take up to seconds, so those come first in the budget.
+	writeStallDelay = 220 * time.Millisecond
+)
 
 // hedgedWrite is an overdue call of an eventual batch, and the calls that ask other replicas for all of its ops.
 //
@@ -59,7 +64,7 @@ func (w *Write) hedgeIfOverdue(index int, now time.Time) {
 		}
 		origins = append(origins, origin)
 	}
-	if !t.allowWriteHedge(call.Peer, now) {
+	if !t.allowWriteHedge(call, now) {
 		return
 	}
 	hedge, opIndexes, firstIndex := &hedgedWrite{original: index}, call.OpIndexes, len(w.calls)
@@ -72,14 +77,18 @@ func (w *Write) hedgeIfOverdue(index int, now time.Time) {
 }
 
 // allowWriteHedge draws on a budget that only write calls fill, so reads and writes each stay within their share.
-func (t *Tracker) allowWriteHedge(overdue *Peer, now time.Time) bool {
+func (t *Tracker) allowWriteHedge(overdue *WriteCall, now time.Time) bool {
 	switch {
 	case t.policy.NoHedging || t.policy.UnlimitedHedging:
 		return t.policy.UnlimitedHedging
-	case overdue.isSilent(now, minSilence):
+	case overdue.Peer.isSilent(now, minSilence):
 		return t.writeHedging.takeToken(priorityEssential)
+	case t.queueDelay.isCongested():
+		return false
+	case now.Sub(overdue.SendAt) > overdue.roundTrip+writeStallDelay:
+		return t.writeHedging.takeToken(priorityStalled)
 	default:
-		return !t.queueDelay.isCongested() && t.writeHedging.takeToken(priorityOverdue)
+		return t.writeHedging.takeToken(priorityOverdue)
 	}
 }
 

@@ -82,6 +82,19 @@ func TestWriteHedgesStayWithinBudget(t *testing.T) {
 	}
 }
 
+func TestStalledWriteCallsComeFirstInTheBudget(t *testing.T) {
+	m := newModel(t, 1, threeNodes, nearRoundTrips)
+	var write Write
+	write.Begin(m.tracker, &request.Batch{IsEventual: true, Ops: []request.Op{{HasIdentity: true}}}, m.now)
+	write.Advance(m.now)
+	start := m.now
+	m.tracker.writeHedging.tokens = 1 // Other overdue calls have used the rest.
+	calls, _ := m.advanceUntilCall(&write, time.Second)
+	if elapsed := m.now.Sub(start); len(calls) != 1 || elapsed < writeStallDelay || elapsed > writeStallDelay+2*TickInterval {
+		t.Errorf("calls %+v after %v, expected a hedge after %v", calls, elapsed, writeStallDelay)
+	}
+}
+
 func TestDivertedImmediateWriteWaitsForItsFence(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		inject           func(home *modelNode, now time.Time)
