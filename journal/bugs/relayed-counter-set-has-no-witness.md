@@ -25,4 +25,4 @@ Such a `set` is applied one commit and one report of the relaying member later.
 
 ## Test
 
-`TestRelayedCounterSetWaitsForTheReportOfItsRelay` runs that seed, so a change of the timers can make it miss the case. Seeds 100 to 399 pass.
+`TestRelayedCounterSetWaitsForTheReportOfItsRelay` runs that seed, so a change of the timers can make it miss the case. Seeds 100 to 1,199 pass.
