@@ -70,6 +70,9 @@ func shouldScanWords(plan *segmentPlan) bool {
 	if words == nil || words.minListedCount <= 0 {
 		return false
 	}
+	if !slices.ContainsFunc(words.words, hasSparseList) { // Operations on whole bitmaps are faster than probes of their ranks.
+		return false
+	}
 	needsBitmaps := false
 	for _, planned := range plan.clauses {
 		if planned.isOfWords && len(planned.storage) > 0 { // Another cursor has consumed its lists.
@@ -79,6 +82,10 @@ func shouldScanWords(plan *segmentPlan) bool {
 	}
 	isDriver := func(planned *clause) bool { return planned.isOfWords || planned.postings != nil }
 	return needsBitmaps && plan.clauses[slices.IndexFunc(plan.clauses, isDriver)].count*minDriverRatio <= int(plan.rankCount)
+}
+
+func hasSparseList(word wordLists) bool {
+	return slices.ContainsFunc(word.all.lists, func(list segment.List) bool { return list.Bitmap == nil })
 }
 
 // openWordScan copies the lists of plan, because the bitmaps of other cursors would consume them.
