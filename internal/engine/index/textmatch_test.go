@@ -235,20 +235,20 @@ func TestDrawWithARareTypoReadsFewRows(t *testing.T) {
 // Each word here is a union of dozens of sparse lists, and few entities have three, so a search reads many windows.
 func TestRareCombinationsOfTyposEqualBruteForce(t *testing.T) {
 	t.Parallel()
-	const entityCount = 24_000
+	const entityCount = 30_000
 	random := rand.New(rand.NewPCG(3, 4))
 	drawWords := func(count int) (words []string) {
 		for range count {
-			words = append(words, "w"+spellNumber(1000+int(9000*math.Pow(random.Float64(), 4))))
+			words = append(words, "w"+spellNumber(100+int(900*math.Pow(random.Float64(), 2))))
 		}
 		return words
 	}
 	f := newCaptionFixture(t, true, entityCount, func(number int) string {
-		return strings.Join(append(drawWords(1+number%4), pick(random, "the", "and", spellNumber(number%40))), " ")
+		return strings.Join(append(drawWords(1+number%3), pick(random, "the", "and", spellNumber(number%30)), spellNumber(30+number%70)), " ")
 	})
 	hitCount := 0
-	for range 40 {
-		words := append(drawWords(1+random.IntN(4)), pick(random, "the", "lk", "", ""))
+	for range 60 {
+		words := append(drawWords(1+random.IntN(4)), pick(random, "the", "lk", "pk", "lk pk", "", ""))
 		random.Shuffle(len(words), func(i, j int) { words[i], words[j] = words[j], words[i] })
 		match := query.TextMatch{Prefix: random.IntN(2) == 0, Typos: true, MinWords: pick(random, 0, 0, 2, 3), Weight: pick[float64](random, 0, 2, 20, 1000)}
 		hits, err := f.compareSearch(f.newFuzzyPlan(strings.Join(words, " "), match), f.newScope(pick(random, 3, 50)))

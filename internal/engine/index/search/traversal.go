@@ -227,7 +227,7 @@ func (s *traverser) runTask() {
 	default:
 		if current.cursor == nil {
 			current.cursor = s.openCursor(current)
-			if current.term == nil && shouldScanWords(plan) {
+			if plan.words != nil && current.term == nil && shouldScanWords(plan) {
 				current.cursor.wordScan = openWordScan(plan)
 			}
 		}

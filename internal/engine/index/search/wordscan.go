@@ -64,13 +64,9 @@ func (w *scannedWord) getLists(penalty text.Penalty) []scannedList {
 	return w.lists[w.listCounts[penalty-1]:w.listCounts[penalty]]
 }
 
-// shouldScanWords reports whether a wordScan is the cheaper way to read all ranks of plan.
+// shouldScanWords reports whether a wordScan is the cheaper way to read all ranks of plan, which has words.
 func shouldScanWords(plan *segmentPlan) bool {
-	words := plan.words
-	if words == nil || words.minListedCount <= 0 {
-		return false
-	}
-	if !slices.ContainsFunc(words.words, hasSparseList) { // Operations on whole bitmaps are faster than probes of their ranks.
+	if plan.words.minListedCount <= 0 || areBitmapsCheaper(plan) {
 		return false
 	}
 	needsBitmaps := false
@@ -84,8 +80,15 @@ func shouldScanWords(plan *segmentPlan) bool {
 	return needsBitmaps && plan.clauses[slices.IndexFunc(plan.clauses, isDriver)].count*minDriverRatio <= int(plan.rankCount)
 }
 
-func hasSparseList(word wordLists) bool {
-	return slices.ContainsFunc(word.all.lists, func(list segment.List) bool { return list.Bitmap == nil })
+// areBitmapsCheaper reports whether the words of plan are bitmaps already, or have so few postings that visiting each list would dominate a scan.
+func areBitmapsCheaper(plan *segmentPlan) bool {
+	listCount, postingCount := 0, 0
+	for _, word := range plan.words.words {
+		for index := range word.all.lists {
+			listCount, postingCount = listCount+1, postingCount+len(word.all.lists[index].Postings)
+		}
+	}
+	return postingCount == 0 || (postingCount+plan.segment.WordCount())*postingNanoseconds < listCount*cursorNanoseconds
 }
 
 // openWordScan copies the lists of plan, because the bitmaps of other cursors would consume them.

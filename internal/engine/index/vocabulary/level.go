@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math/bits"
 	"math/rand/v2"
-	"slices"
 	"sort"
 	"unsafe"
 
@@ -16,8 +15,6 @@ import (
 const (
 	// maxRunLength bounds the words that one element of a bucket stands for, and so the work between two readings of the clock.
 	maxRunLength = 128
-	// variantsPerBucket trades the memory of bucketEnds against the unrelated sketches that a lookup reads.
-	variantsPerBucket = 16
 	// The limits of packedIndex and of entry.start, which leaves room for one more word.
 	maxLevelWords, maxLevelBytes = 1 << 24, 1 << 30
 )
@@ -87,7 +84,7 @@ func (l *level) fillBuckets(yielder *concurrency.Yielder) {
 	variantCount, runCount := 0, 0
 	forEachRun(func(int) { variantCount, runCount = variantCount+len(variants), runCount+1 })
 	l.meanRunLength = min(l.len()/max(runCount, 1), maxRunLength)
-	l.bucketEnds, l.indexes = make([]uint32, 2+variantCount/variantsPerBucket), make([]packedIndex, variantCount)
+	l.bucketEnds, l.indexes = make([]uint32, 2+variantCount/l.variantsPerBucket), make([]packedIndex, variantCount)
 	forEachRun(func(int) {
 		for _, variant := range variants {
 			l.bucketEnds[l.findBucketNumber(variant)]++
@@ -172,12 +169,11 @@ func (l *level) prefetchEntries(indexes []packedIndex) {
 	}
 }
 
-// appendRunStarts appends those of indexes whose stems have variant.
+// appendRunStarts appends those of indexes whose stems may have variant. The level has compactScheme.
 func (l *level) appendRunStarts(starts []uint32, indexes []packedIndex, variant uint64) []uint32 {
-	var memory [32]uint64
 	l.prefetchEntries(indexes)
 	for _, index := range indexes {
-		if slices.Contains(l.appendVariants(memory[:0], l.entries[index.unpack()].sketch, l.stemEdits), variant) {
+		if isWithinOneDeletion(l.entries[index.unpack()].sketch.FirstCharacters(l.stemLength), variant) {
 			starts = append(starts, index.unpack())
 		}
 	}

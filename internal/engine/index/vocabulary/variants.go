@@ -2,6 +2,7 @@ package vocabulary
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/feeddb/feeddb/internal/engine/text"
@@ -13,13 +14,17 @@ import (
 // have that many edits share a variant: deleting the edited characters from both, and one of each swapped pair, leaves the same characters.
 //
 // If stemEdits is 1, a word can have more edits in its stem. Those are all that it may have, so the rest of it is intact, and endings.go finds it.
-type scheme struct{ stemLength, stemEdits int }
+type scheme struct {
+	stemLength, stemEdits int
+	// variantsPerBucket trades the memory of level.bucketEnds against the unrelated entries that a lookup reads.
+	variantsPerBucket int
+}
 
 var (
 	// fastScheme has 21 variants for each word. It takes about 92 bytes a word.
-	fastScheme = scheme{stemLength: text.SketchCharacters, stemEdits: 2}
+	fastScheme = scheme{stemLength: text.SketchCharacters, stemEdits: 2, variantsPerBucket: 16}
 	// compactScheme has 4 variants for many words, and takes a third of that. A lookup reads several times as many words.
-	compactScheme = scheme{stemLength: 4, stemEdits: 1}
+	compactScheme = scheme{stemLength: 4, stemEdits: 1, variantsPerBucket: 4}
 )
 
 // minFastEntities is the number of entities for each word from which fastScheme adds at most 32 bytes to an entity.
@@ -54,6 +59,12 @@ func appendDeletions(variants []uint64, characters uint64, length, deletedCount 
 		variants = appendDeletions(variants, characters&earlier|characters>>8&^earlier, position, deletedCount-1)
 	}
 	return variants
+}
+
+// isWithinOneDeletion reports whether variant is characters, or those without one.
+func isWithinOneDeletion(characters, variant uint64) bool {
+	sharedBits := bits.TrailingZeros64(characters^variant) &^ 7
+	return characters>>sharedBits>>8 == variant>>sharedBits
 }
 
 // appendLookupVariants appends the variants of all words that word matches with typos, except those with more than stemEdits in their stems.
