@@ -8,14 +8,14 @@ Pages had to stay exact, so no expansion may be cut short and no score may depen
 
 ## Options
 
-Only the chosen ones were built. The figures of the others are estimates.
+Of these, only the chosen ones were built, and the figures of the others are estimates. [Memory](#memory) and [CPU](#cpu) have later designs.
 
 | Question | Option | Verdict |
 |---|---|---|
 | Typos | Deletion variants as terms of each item | No. Up to 29 postings a word, over 900 bytes an item |
 | | A dictionary in each segment | No. A search would expand each word 5 to 60 times |
 | | A transducer and a Levenshtein automaton, as in vellum | No. Its walk visits thousands of states at two edits, and it is immutable too, so it would need the same levels |
-| | One vocabulary for each ranking, with a hash table of deletion variants | Chosen. About 12 µs a word with cold caches, and 94 bytes a word |
+| | One vocabulary for each ranking, with a hash table of deletion variants | Chosen. About 12 µs a word with cold caches, and 92 bytes a word |
 | Short prefixes | Uniting the lists of their words | No. Two letters start 670 words of the benchmark's closed vocabulary, and tens of thousands of an open one |
 | | Terms for 2 and 3 characters | Chosen. With the length terms, 39 to 43 bytes an item. They get no signature bits, which they would fill for plain searches |
 | Memtables | Adding words to the vocabulary in each write | No. It needs a concurrent table, and a word could be dropped while a writer relies on it |
@@ -51,31 +51,75 @@ these long titles is found for only 49%, since it often hits a short word or one
 
 ## Memory
 
-| Data on one node | Without, bytes an item | With a fuzzy caption | Ratio |
-|---|---|---|---|
-| 62.5 million standard items, resident | 254 | 292 | 1.15 |
-| 312,000 standard items | 273 | 326 | 1.19 |
-| 312,000 items of `--real-text`, with 404,000 distinct words | 299 | 463 | **1.55** |
+Bytes an item on one node: the measured size of the ranking, plus 178 for rows and records.
 
-The first 254 is the manual's earlier figure. The other rows add 178 bytes for rows and records to the measured size of the ranking. A small node with more words than items misses
-the target, because a word's 21 variants take 63 bytes. Seven variants of four letters would take a third of that, but a lookup would read an estimated 4 to 15 times as many words.
+| Data | Distinct words | Without a fuzzy caption | With 21 variants a word | With the compact table |
+|---|---|---|---|---|
+| 62.5 million standard items, resident | 50,000 | 254, an earlier figure | 292 (1.15) | Not used |
+| 312,000 standard items | 50,000 | 273 | 326 (1.19) | Not used |
+| 31,000 standard items | 32,000 | 296 | 432 (1.46) | 367 (1.24) |
+| 3 million items of `--real-text` | 1,580,000 | 282 | 374 (1.33) | 340 (1.21) |
+| 312,000 of those | 404,000 | 299 | 461 (1.54) | 378 (1.26) |
+| 31,000 of those | 90,000 | 354 | 664 (1.88) | 480 (**1.36**) |
+
+A word's 21 variants take 63 bytes, so a node with about as many words as items missed the target. Three smaller tables were built, and `BenchmarkVisitTypos` timed them on the 404,000 words.
+All list consecutive words with one stem once. The times are from single runs on a busy machine.
+
+| Table | Bytes a word | µs for one edit; two | Verdict |
+|---|---|---|---|
+| 21 variants of the first 7 characters | 92 | 10 to 15; 60 to 75 | Used from three entities a word |
+| 10 variants of the first 5 | 32 | 71; 570 | No. What two edits leave of five characters is not selective |
+| 5 variants of the first 5 for one edit there, and a hash of the last 3 for two | 31 | 19 to 28; 610 to 840 | No. Many words share an ending. A whole search took 374 µs instead of 93. Commit "Find typos by stems and endings where words outnumber entities" |
+| 4 variants of the first 4, and a list sorted by endings | 28 | 27 to 37; 110 to 130 | Used below three entities a word |
+
+The last two differ in one character, but that makes the shortest intact ending 4 characters long, and a sorted list uses all of a longer one.
+The compact table costs time: in three alternating runs, a search with typos on the 312,000 items took 167 µs (worst 193) instead of 89 (102).
+
+Three distinct words for each item still miss the target. Their spellings and entries take 73 of the 126 added bytes.
 
 ## CPU
 
-`go test ./internal/engine/index -run none -bench TextMatch -nodes 1 -items 62500000`, the index alone, with a `weight` of 20 and the limit of one of 32 nodes.
-The large node is the median of three runs on a quiet machine, and the small one a single run on a busy one.
+`go test ./internal/engine/index -run none -bench TextMatch -nodes 1 -items 62500000 -benchtime 2000x`, the index alone, with a `weight` of 20 and the limit of one of 32 nodes.
+These are three runs on a busy machine, whose times vary by a factor of two with its other work. A dash is a case that only some of them had.
 
-| Query | 312,000 items, µs | 62.5 million, µs | Its slowest 1% |
+| Query | Mean µs | Times a plain search of the same run | Slowest 1% and slowest of the last run, µs | Before the scan, on a quiet machine |
+|---|---|---|---|---|
+| Plain search | 54; 58; 29 | | 105; 243 | 41 |
+| `autocomplete` | 95; 84; 87 | 1.8; 1.5; 3.0 | 320; 2,700 | 240 |
+| `typos` | 361; 327; 173 | **6.7; 5.7; 6.0** | 1,500; 2,300 | 980 |
+| Two letters | -; 65; 73 | | 125; 279 | 100 |
+| Any of five common words | -; -; 430 | | 1,100; 3,300 | 450 |
+| The same with a `weight` of 1,000 | -; -; 6,100 | | 8,200; 20,000 | 7,500 |
+| Ten words with typos, of which five must match | 5,700; 4,100; 4,300 | | 17,000; 33,000 | 15,700 |
+
+The earlier code gave the same checksums of all answers for plain searches, `autocomplete`, `typos` and ten words. It took 71, 140, 507 and 11,400 µs in one run on the busy machine, and 61 ms for its slowest ten words.
+
+The benchmark's vocabulary is dense: each word is one edit from about 42 others, and a frequent word's neighbours are frequent too. The first design united their lists in a bitmap,
+which costs a store for each posting and a word for each 64 ranks, and lets no signature reject anything. Three rare words need all ranks. `search/wordscan.go` builds no bitmap.
+
+**The index alone still misses the target for typos.** Counted at that size, the mean search looks up 400 keys in 9 plans of segments, reads 44,000 postings in 270 pieces, probes 1,200 bits and tests 12 texts.
+With its expansions, that is about 2,700 scattered cache lines and 180 KB in sequence. A scattered line costs about 30 ns on this machine even if it is prefetched,
+so the limit of this design is about 100 µs, or 2.5 plain searches. The profile is flat: a fifth is lookups, two fifths the scan, and a tenth each the expansions and the candidates.
+
+| Idea that was not built | Why |
+|---|---|
+| No typos while exact matches fill the page | The plans already do that. But a word with a typo has no exact match |
+| A cache of expansions | They are a tenth of the time, and the mistyped word seldom repeats |
+| Looking up the most frequent word only if the candidates need it | An estimated 8%. It needs to know how words occur together before the segment is read |
+| The words of each rank, to test candidates without lists | An estimated factor of two for the rarest combinations, a loss for others, and 20 to 32 bytes an item |
+
+A call costs a node more than a plain search of its index. `feeddb bench --dense --items 4000000 --sweep --rate 1500` with the policy `no_top_tier`, one run on three busy cores:
+
+| Scenario | µs on the storage node | Times a plain search | With the router |
 |---|---|---|---|
-| Plain search | 10 | 41 | 140 |
-| `autocomplete` | 22 to 48 | 240 | 3,200 |
-| `typos` | 71 | 980 | 9,600 |
-| Two letters | 23 | 100 | 190 |
-| Any of five common words | 57 | 450 | 1,400 |
-| The same with a `weight` of 1,000 | 330 | 7,500 | 16,700 |
-| Ten words with typos, of which five must match | 320 | 15,700 | 46,700 |
+| `search` | 130 | | 331 |
+| `autocomplete` | 178 | 1.4 | 388 (1.2) |
+| `typos` | 331 | 2.5 | 552 (1.7) |
 
-In a cluster, the calls cost more than the index. `feeddb bench --items 600000 --nodes-per-region 3 --routers-per-region 1 --rate 1000 --sweep`, three alternating runs on three cores
+Whole calls on a node with 62 million items were not measured. Adding the larger index's time gives an estimated 1.3 and 3 to 3.5 times.
+
+The next figures are from before the scan and the compact table. With both, a search with typos on 31,000 items takes the index 27 µs instead of 23.
+`feeddb bench --items 600000 --nodes-per-region 3 --routers-per-region 1 --rate 1000 --sweep`, three alternating runs on three cores
 of a busy machine, with no wrong answer. Server CPU above idle: median (worst).
 
 | Scenario | µs | Times a plain search | Proven by the top tier |
@@ -88,11 +132,20 @@ With 32 nodes a region, 1 million items and 3,000 queries/s on 32 cores, six sho
 2.1 and 2.7 times, and 3.1 for each in the worst run. Every node expands the words again, and fewer pages are proven. Those two ran soon after the load, when a plain search also took twice as long, so the ratios are probably too high.
 Two runs missed 99.9% good answers while the hypervisor took processors, one with 99.87% of `search` and one with 98.28% of `autocomplete`.
 
-On a dense node the index alone costs 6 and 24 times a plain search's, so **the target is missed there**. The benchmark's vocabulary is dense: each word is one edit from about 42 others, and a frequent word's neighbours
-are frequent too. A search reads all their postings, up to millions, and signatures cannot reject for a union of that many. Half of the ten words' time is counting matched words in bitmaps.
+## Beside feeds
 
-Three clients that sent the worst queries back to back, on the same three cores as 500 standard queries a second, left all of those good, with a p99 of 9 ms. The slowest of their own queries ended at the deadline, degraded.
-Making the captions of 600,000 items fuzzy under that standard load took 5 s, with every answer good.
+Three clients sent one kind of query back to back to a node with 4 million items and no top tier, and a fourth sent feeds. All processes shared three cores. Times are the router's, in ms.
+
+| Query | p50; p99; slowest | The feeds' p99, which was 1.4 to 1.7 alone |
+|---|---|---|
+| Two letters, `weight` 1,000 | 0.7; 2.5; 5 | 2.2 |
+| Ten rare words with typos | 1.7; 6.3; 12 | 3.9 |
+| Any of five common words, `weight` 1,000 | 6.2; 40; 49, and 1 of 386 degraded | 4.3 |
+| A count of half the items | 16; 28; 30 | 3.5 |
+| A count with typos and `min_words` 1 | 17; 37; 37 | 3.6 |
+
+Every feed was complete. With a deadline of 3 ms, searches that ran out of time were degraded and counts were lower bounds, after at most 6.7 ms.
+Making the captions of 600,000 items fuzzy under the standard load took 5 s, with every answer good.
 
 ## Changes
 
@@ -101,3 +154,8 @@ Making the captions of 600,000 items fuzzy under that standard load took 5 s, wi
 | Indexes of 3 bytes, smaller tables, and keys hashed from the spellings | 158 bytes a word | 94. `typos` on the large node: 1,011 µs (worst 1,366) to 983 (990), in three alternating runs |
 | Sketches before edit distances, for whole titles with `min_words` 1 | 2,705 µs (worst 2,769) | 1,600 (1,841), in three alternating runs on a busy machine. One-word queries went from 68 to 81 µs, so sketches were then made without copying the word |
 | "Read the list of a prefix's first characters beside selective words", removed again | 26 µs (worst 30) | 31 (34) on 5 million items; an earlier variant gave 33 to 31. The guess that unions cause autocomplete's tail was not confirmed at that size |
+| The scan, with the limit on each word's penalty by the others', on 16 million items in three alternating runs | `autocomplete` 90 µs (worst 93), `typos` 458 (515), ten words 7,030 (7,480) | 55 (62), 165 (188) and 2,560 (2,670). The two were not timed apart |
+| Bitmaps again where all words are dense, in one run on 2 million items | Any of five words with a `weight` of 1,000: 832 µs with the scan | 459. It had been 400 |
+| Bitmaps again for short lists, and smaller buckets in the compact table, on 31,000 items in four alternating runs | `typos` 33 µs (worst 33), ten words 139 (143) | 27 (28) and 106 (108) |
+| A set of each word's characters before its spelling is read, in three alternating runs | 104 µs (worst 113) to expand a word with two edits | 75 (80) |
+| Trimming the common end before edits are tried, likewise | 71 µs (worst 71) | 61 (65) |
