@@ -80,7 +80,7 @@ Three distinct words for each item still miss the target. Their spellings and en
 ## CPU
 
 `go test ./internal/engine/index -run none -bench TextMatch -nodes 1 -items 62500000 -benchtime 2000x`, the index alone, with a `weight` of 20 and the limit of one of 32 nodes.
-These are three runs on a busy machine, whose times vary by a factor of two with its other work. A dash is a case that only some of them had.
+These are three runs on a busy machine, whose times vary by a factor of two with its other work. The first two precede the last [changes](#changes), which hardly affect these rows. A dash is a case that was not run, or that those changes did affect.
 
 | Query | Mean µs | Times a plain search of the same run | Slowest 1% and slowest of the last run, µs | Before the scan, on a quiet machine |
 |---|---|---|---|---|
