@@ -9,6 +9,9 @@ The benchmark and the routing model. A review (by a model) found that the model'
 At 70% of capacity, the model completes 92.4% of the answers under packet loss, and 95.9 to 99.9% with failed or stalling nodes. A router that pauses answers after 63 ms, where 58 are allowed.
 An overload with unfair queues leaves 2.9% incomplete. Writers are still paced 100 ms after the last read.
 
+Later figures at 70% of capacity: 2% of the answers are incomplete while 5% of the nodes are paused, and 6% are incomplete or refused at 5% packet loss.
+Writers stay paced for 0.25 s after 100 queries/s end, and for 1.2 s after 10,000.
+
 ## Cause
 
 - With a dead or paused node, the call to another region leaves after up to 9 ms, or 18 as a hedge. Its round trip of 24 ms and the queues take the rest of the deadline.
