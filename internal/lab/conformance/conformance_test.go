@@ -44,7 +44,7 @@ func TestConformance(t *testing.T) {
 		{"hidden ops", checkHiddenOps}, {"increments", checkIncrements},
 		{"matching", checkMatching}, {"ranking", checkRanking}, {"future timestamps", checkFutureTimestamps},
 		{"decayed counters", checkDecayedCounters}, {"rates", checkRates}, {"weights", checkWeights}, {"weighted sources", checkWeightedSources},
-		{"vectors", checkVectors}, {"similarity", checkSimilarity},
+		{"vectors", checkVectors}, {"similarity", checkSimilarity}, {"short page with similarity", checkShortSimilarPage},
 		{"text", checkText}, {"text match", checkTextMatch}, {"random text matches", checkTextMatchEqualsBruteForce}, {"invalid queries", checkInvalidQueries},
 		{"viewer lifecycle", checkViewerLifecycle}, {"scrolling", checkScrolling}, {"answer size", checkAnswerSize}, {"long values", checkLongValuesOfEachType},
 		{"composed pages", checkComposedPages}, {"reranked pages", checkRerankedPages}, {"explored pages", checkExploredPages},

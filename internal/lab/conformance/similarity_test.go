@@ -154,6 +154,26 @@ func checkSimilarity(t tester) {
 	t.sendQuery(toID).expectError(404, api.CodeEntityNotFound, "east4")
 }
 
+// checkShortSimilarPage has enough vectors for an approximate search, whose page the router must then have proven.
+func checkShortSimilarPage(t tester) {
+	const itemCount, batchLength = 20_000, 1000
+	t = t.createCollection("short_similar", vectorSchema)
+	for start := 0; start < itemCount; start += batchLength {
+		var ops []string
+		for number := start; number < start+batchLength; number++ {
+			sine, cosine := math.Sincos(float64(number))
+			ops = append(ops, fmt.Sprintf(`"id": "v%d", "set": {"embedding": [%f, %f], "creator": "c%d"}`, number, cosine, sine, number%3))
+		}
+		t.applyOps(ops...)
+	}
+	for range 20 { // The later rounds may use the inverted files.
+		reply := t.sendQuery(`"limit": 20, "diversity": {"field": "creator", "max_hits": 2}, "similarity": {"field": "embedding", "weight": 100, "to": [1, 0]}`)
+		if hits := decodeJSON[api.QueryResponse](t.T, reply.expectJSON(200, `{"degraded": false, "approximate": false}`).body).Hits; len(hits) != 6 {
+			t.Fatalf("the page has %d hits, expected 6", len(hits))
+		}
+	}
+}
+
 // prepareMissingTarget returns the check of a collection in which the shard of id, which is also the viewer, has since been lost.
 func prepareMissingTarget(t tester, id string) (check func()) {
 	t = t.createCollection("lost_target", vectorSchema)
