@@ -22,8 +22,10 @@ const (
 
 // proofRate tracks how often the copy fails to prove the pages of one shape of query. Concurrent updates may be lost.
 type proofRate struct {
-	failureRate, yieldRate, skipCount atomic.Int32
-	losses                            lossBudget
+	failureRate, skipCount atomic.Int32
+	// wastedYieldRate is the mean over all searches of the yields of a failed one, so that successes outdate the slow failures of a cold start.
+	wastedYieldRate atomic.Int32
+	losses          lossBudget
 }
 
 // proofRates is a hash table of shapes. Those that collide share a rate.
@@ -51,17 +53,23 @@ func (r *proofRate) isWorthSearching(nodeCount int, hasViewer bool) bool {
 	if hasViewer {
 		failureCalls = failedViewerSearchCalls
 	}
-	failureCalls += callsPerYield * float64(r.yieldRate.Load()) / fullRate
-	return (1-failureShare)*float64(nodeCount) >= failureShare*failureCalls || r.skipCount.Add(1)%probeInterval == 0
+	wastedCalls := failureShare*failureCalls + callsPerYield*float64(r.wastedYieldRate.Load())/fullRate
+	return (1-failureShare)*float64(nodeCount) >= wastedCalls || r.skipCount.Add(1)%probeInterval == 0
+}
+
+// hasShortFailures reports whether a failed search takes under a quarter of its time limit on average.
+func (r *proofRate) hasShortFailures() bool {
+	return r.wastedYieldRate.Load() <= maxYields/4*r.failureRate.Load()
 }
 
 func (r *proofRate) recordOutcome(isProven bool, yieldCount int) {
 	if isProven {
 		updateAverage(&r.failureRate, 0)
+		updateAverage(&r.wastedYieldRate, 0)
 		return
 	}
 	updateAverage(&r.failureRate, fullRate)
-	updateAverage(&r.yieldRate, int32(yieldCount*fullRate))
+	updateAverage(&r.wastedYieldRate, int32(yieldCount*fullRate))
 }
 
 func updateAverage(average *atomic.Int32, sample int32) {

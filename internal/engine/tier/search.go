@@ -95,7 +95,7 @@ func (s *Search) mayBoundCalls() bool {
 	for _, maxHits := range caps.GroupHits[1:] {
 		cappedCount += maxHits
 	}
-	return caps.CountGroups() > 2 && cappedCount == caps.PageLimit() && s.proofRate.yieldRate.Load() < maxYields/4*fullRate
+	return caps.CountGroups() > 2 && cappedCount == caps.PageLimit() && s.proofRate.hasShortFailures()
 }
 
 // openView reports whether the plan's profile has rules.
