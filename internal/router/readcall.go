@@ -111,7 +111,8 @@ func (a *Answer) encodeQuery(call *routing.Call, lists []query.KeyList, timeLeft
 // encodePlan returns the plan of a call. A lookup of lists alone needs only the collections, except on a node of 0.3.0.
 func (a *Answer) encodePlan(call *routing.Call) []byte {
 	plan := &a.rankedPlan
-	if needsOnlyLists := call.IsLookup && call.Limit == 0 && plan.Draw.Count == 0; needsOnlyLists && a.router.hasOpFormat4() {
+	needsOnlyLists := call.IsLookup && call.Limit == 0 && plan.Draw.Count == 0
+	if needsOnlyLists && a.router.hasOpFormat4() {
 		collections := query.Plan{Collection: plan.Collection, ClearedVersion: plan.ClearedVersion, ViewerClearedVersion: plan.ViewerClearedVersion}
 		encoded := collections.AppendTo(a.plan[:0])
 		a.plan = encoded[:0]

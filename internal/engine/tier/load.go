@@ -64,7 +64,8 @@ func (s *selection) cancelLoad() {
 }
 
 func (s *selection) isLoadStepDue() bool {
-	return s.load != nil && s.load.isSearched.Load() && (s.load.rule.isUrgent || !s.pacer.isPaused)
+	hasSearchedLoad := s.load != nil && s.load.isSearched.Load()
+	return hasSearchedLoad && (s.load.rule.isUrgent || !s.pacer.isPaused)
 }
 
 func (s *selection) advanceLoad(loadBytes int, now time.Time) {

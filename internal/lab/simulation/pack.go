@@ -16,7 +16,8 @@ const maxPackingInterval = 2 * time.Second
 func (p *process) updatePacks() {
 	p.machine.SetMergeWidth(1 + int(p.world.now%4))
 	err := p.storage.UpdatePacks(p.machine.PlanPacking(p.storage.Packs().PackedThrough()), new([]byte), func() bool { return false })
-	if isDamagedFile := errors.Is(err, packcache.ErrDamagedFile) && p.disk.isDamaged; err != nil && !isDamagedFile && !errors.Is(err, errDiskFault) {
+	isInjectedFault := errors.Is(err, errDiskFault) || errors.Is(err, packcache.ErrDamagedFile) && p.disk.isDamaged
+	if err != nil && !isInjectedFault {
 		p.world.failf("storage", "%s: %v", p.ID, err)
 	}
 	p.scheduleStep(p.world.drawDuration(maxPackingInterval), p.updatePacks)

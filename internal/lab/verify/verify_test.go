@@ -91,48 +91,58 @@ func TestRemoteClusterIsRecordedOverTLS(t *testing.T) {
 	requireSafety(t, runVerifier(t, options))
 }
 
+// plantedBugs has each bug with the scenario in which the expected check catches it.
+var plantedBugs = []struct {
+	bug      mutation.Bug
+	scenario string
+	expected audit.Check
+}{
+	{mutation.AcknowledgeAfterOneLog, "unreplicated-disk", audit.Durability},
+	{mutation.NoDeduplication, "split-region", audit.ExactlyOnce},
+	{mutation.NoDeduplicationInPacks, "split-region", audit.ExactlyOnce},
+	{mutation.OmitMissingShard, "split-router", audit.Freshness},
+	{mutation.NeverReportStale, "split-region", audit.Freshness},
+	{mutation.BreakTiesByArrival, "split-three-way", audit.Agreement},
+	{mutation.StampEachCopy, "split-region", audit.WriteOrder},
+	{mutation.IgnoreExpiry, "split-region", audit.WriteOrder},
+	{mutation.ServeFromOldDisk, "slow-catch-up", audit.CatchUp},
+	{mutation.VoteFromOldDisk, "old-voter", audit.SchemaRefusal},
+	{mutation.GiveUpDeadNode, "rebuild-after-disk-loss", audit.Freshness},
+	{mutation.NewBug("move the cutoff back", "cluster/meta/protocol.go", "collection.DateRetention(replaced, ", "collection.DateRetention(nil, "), "split-region", audit.Retention},
+	{mutation.NeverRaiseBound, "kill-node", audit.Freshness},
+	{mutation.RoundEachDecayedSum, "split-region", audit.Agreement},
+	{mutation.IgnoreRisingLogarithm, "kill-node", audit.LagBound},
+	{mutation.NewBug("decay from an op's arrival", "server/request/decayed.go", "if change.Kind.IsIncrement() {", "if false {"), "split-region", audit.Ranking},
+	{mutation.KeepWeightsAfterSet, "split-region", audit.Weights},
+	{mutation.NeverClampWeights, "split-region", audit.Ranking},
+	{mutation.IgnoreSimilarityInBounds, "no-fault", audit.Similarity},
+	{mutation.IgnoreOmittedMatches, "kill-node", audit.Freshness},
+	{mutation.TruncateTypos, "no-fault", audit.Freshness},
+	{mutation.SkipMemtableSketches, "no-fault", audit.ReadYourWrites},
+	{mutation.ShortenGap, "no-fault", audit.Ranking},
+	{mutation.CountWithoutSources, "no-fault", audit.Counts},
+	{mutation.OmitWithoutVerdict, "no-fault", audit.Omissions},
+	{mutation.DropDeferredCandidate, "kill-node", audit.Freshness},
+	{mutation.ExploreOneNode, "no-fault", audit.ReadYourWrites},
+	{mutation.LoseRemoval, "kill-node", audit.Deletion},
+	{mutation.NeverAgeProof, "split-router", audit.LagBound},
+	{mutation.ReplyBeforeCopyHasWrite, "no-fault", audit.ReadYourWrites},
+	{mutation.SendNoCopyFence, "kill-node", audit.ReadYourWrites},
+	{mutation.NewBug("treat every write as eventual", "storagenode/writeframe.go", "if frame.IsEventual ||", "if true ||"), "no-fault", audit.ReadYourWrites},
+}
+
+// TestPlantedBugsApply fails once a change of the server has outdated a bug that only -planted-bugs compiles.
+func TestPlantedBugsApply(t *testing.T) {
+	for _, testCase := range plantedBugs {
+		t.Run(testCase.bug.Name, func(t *testing.T) { testCase.bug.WriteOverlay(t) })
+	}
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*plantsBugs {
 		t.Skip("compiles and runs a cluster for each bug; enable with -planted-bugs")
 	}
-	for _, testCase := range []struct {
-		bug      mutation.Bug
-		scenario string
-		expected audit.Check
-	}{
-		{mutation.AcknowledgeAfterOneLog, "unreplicated-disk", audit.Durability},
-		{mutation.NoDeduplication, "split-region", audit.ExactlyOnce},
-		{mutation.NoDeduplicationInPacks, "split-region", audit.ExactlyOnce},
-		{mutation.OmitMissingShard, "split-router", audit.Freshness},
-		{mutation.NeverReportStale, "split-region", audit.Freshness},
-		{mutation.BreakTiesByArrival, "split-three-way", audit.Agreement},
-		{mutation.StampEachCopy, "split-region", audit.WriteOrder},
-		{mutation.IgnoreExpiry, "split-region", audit.WriteOrder},
-		{mutation.ServeFromOldDisk, "slow-catch-up", audit.CatchUp},
-		{mutation.VoteFromOldDisk, "old-voter", audit.SchemaRefusal},
-		{mutation.GiveUpDeadNode, "rebuild-after-disk-loss", audit.Freshness},
-		{mutation.NewBug("move the cutoff back", "cluster/meta/protocol.go", "collection.DateRetention(replaced, ", "collection.DateRetention(nil, "), "split-region", audit.Retention},
-		{mutation.NeverRaiseBound, "kill-node", audit.Freshness},
-		{mutation.RoundEachDecayedSum, "split-region", audit.Agreement},
-		{mutation.IgnoreRisingLogarithm, "kill-node", audit.LagBound},
-		{mutation.NewBug("decay from an op's arrival", "server/request/decayed.go", "if change.Kind.IsIncrement() {", "if false {"), "split-region", audit.Ranking},
-		{mutation.KeepWeightsAfterSet, "split-region", audit.Weights},
-		{mutation.NeverClampWeights, "split-region", audit.Ranking},
-		{mutation.IgnoreSimilarityInBounds, "no-fault", audit.Similarity},
-		{mutation.IgnoreOmittedMatches, "kill-node", audit.Freshness},
-		{mutation.TruncateTypos, "no-fault", audit.Freshness},
-		{mutation.SkipMemtableSketches, "no-fault", audit.ReadYourWrites},
-		{mutation.ShortenGap, "no-fault", audit.Ranking},
-		{mutation.CountWithoutSources, "no-fault", audit.Counts},
-		{mutation.OmitWithoutVerdict, "no-fault", audit.Omissions},
-		{mutation.DropDeferredCandidate, "kill-node", audit.Freshness},
-		{mutation.ExploreOneNode, "no-fault", audit.ReadYourWrites},
-		{mutation.LoseRemoval, "kill-node", audit.Deletion},
-		{mutation.NeverAgeProof, "split-router", audit.LagBound},
-		{mutation.ReplyBeforeCopyHasWrite, "no-fault", audit.ReadYourWrites},
-		{mutation.SendNoCopyFence, "kill-node", audit.ReadYourWrites},
-		{mutation.NewBug("treat every write as eventual", "storagenode/writeframe.go", "if frame.IsEventual ||", "if true ||"), "no-fault", audit.ReadYourWrites},
-	} {
+	for _, testCase := range plantedBugs {
 		t.Run(testCase.bug.Name, func(t *testing.T) {
 			t.Parallel()
 			options := newTestOptions(t, testCase.bug.BuildServer(t), testCase.scenario)

@@ -85,7 +85,8 @@ func describeLexerError(err error, offset int) error {
 
 func appendOperator(tokens []token, text string, offset int) []token {
 	followsOperand := len(tokens) > 0 && tokens[len(tokens)-1].endsOperand()
-	if isSign := text == "+" || text == "-"; text == "!" || isSign && !followsOperand {
+	isUnarySign := (text == "+" || text == "-") && !followsOperand
+	if text == "!" || isUnarySign {
 		return append(tokens, token{tokenPrefix, text, offset})
 	}
 	return append(tokens, token{tokenPunctuator, text, offset})

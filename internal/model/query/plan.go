@@ -186,7 +186,8 @@ func (s *Scope) countFilterKeys(filters []Condition) (keyCount int) {
 func (p *Plan) IsComposed() bool {
 	for index := range p.Sources {
 		source := &p.Sources[index]
-		if isLabelled := len(source.Name) > 0 || source.RerankGroup > 0; isLabelled || source.Operator == OperatorText || source.IsWeighted {
+		isLabelled := len(source.Name) > 0 || source.RerankGroup > 0
+		if isLabelled || source.Operator == OperatorText || source.IsWeighted {
 			return true
 		}
 	}

@@ -288,7 +288,8 @@ func (s *scheduler) getOfferedShards(peer *Peer, tier tier) *shard.Set {
 // Neither moves a lookup or a read by ids, which often follow a write that another region may lack.
 func (s *scheduler) isPreferred(peer *Peer) bool {
 	isOnlyHomeCopy := peer.region.isHome && len(peer.copies) == 1
-	return isOnlyHomeCopy && (s.isLookup || s.ReadsOwnWrites) || s.random < peer.getPreferredShare(s.now)
+	mustStayHome := isOnlyHomeCopy && (s.isLookup || s.ReadsOwnWrites)
+	return mustStayHome || s.random < peer.getPreferredShare(s.now)
 }
 
 // isUnresponsive reports whether peer is silent, or far behind the other nodes.

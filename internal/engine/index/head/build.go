@@ -209,7 +209,8 @@ func (h *Head) extendDelta(source Source, end ranking.Sequence) *Head {
 		sequence := c.Ranking.LoadSequence(entry.Slot())
 		// The row has another record if the entity was removed, or if its write has not reached the row yet.
 		isRowCurrent := sequence == entry.sequence && c.row.Record == entry.Record
-		if isReplaced := entry.sequence < sequence && sequence < end; !isReplaced && (!isRowCurrent || c.passesFilters()) {
+		isReplaced := entry.sequence < sequence && sequence < end
+		if !isReplaced && (!isRowCurrent || c.passesFilters()) {
 			c.appendEntry(entry.Bound, entry.IDKey, entry.Slot(), entry.sequence, isRowCurrent)
 		}
 	}

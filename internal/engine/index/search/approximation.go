@@ -152,7 +152,8 @@ func (s *approximator) shortenTraversal() {
 // mayEndByEstimate is the test of shortenTraversal for the proposals of searchHeadByEstimate.
 func (s *approximator) mayEndByEstimate() bool {
 	a := &s.approximation
-	if isDue := a.isAllowed && a.isCheckDue(); !isDue || !a.beginCheck() || s.mayBoostAlone(0) {
+	hasBegunCheck := a.isAllowed && a.isCheckDue() && a.beginCheck()
+	if !hasBegunCheck || s.mayBoostAlone(0) {
 		return false
 	}
 	sample := s.resetSample(s.top.threshold + s.maxBonus)
