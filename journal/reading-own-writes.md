@@ -46,3 +46,28 @@ Without its exemptions the simulation failed at once, in 2 of 600 seeds even wit
 
 A storage node and one router may be cut off together from the write's router and from all of the node's partners. That router then reads the node without the write, until it is stale after 5 s.
 From the other side this looks exactly like a paused node beside a paused router. Closing it means that such writes wait for 5 s.
+
+## Result
+
+| Check | Before | After |
+|---|---|---|
+| Pages that lacked their hide, with the write's router cut off, on real processes | 15 of 20 | None |
+| Complete feeds with distant regions and one node of 4 killed, at 1,500 queries/s; two alternating runs of 12 s on five shared cores | 99.20, 99.14% | 99.28, 99.18% |
+| `immediate` writes in that region, p99 | 362, 357 ms | 371, 367 ms |
+| `immediate` writes while a node is added and drained, p99; one run each | 69 ms | 46 ms |
+
+4,000 further seeds with moves, half of them with cut-off routers, had no violation.
+
+**The miss in an overload was not reproduced.** At 75,000 queries/s, none of 16,668 hides was missed with the old rule for lookups, and none of 20,828 with the new one.
+Its cause rests on the code, and on the eight misses that were [traced under faults](slow-machines.md#reading-ones-own-write). The gate `own_writes` now prints both routers and `remote_shards`, and still fails for a marked answer.
+
+A stricter rule, under which only a node with a mean delay over 20 ms or 100 ms of silence counts as failed, ended the model's last lookups in another region on slow machines.
+But with one slow node of three it left 1,942 answers of six seeds incomplete instead of 94, because the copy's node could not shed its load. It was not kept.
+
+## The gate `visibility`
+
+It failed at the peak with delays of up to 6.6 s, which is the probe's own timeout. At 75,000 queries/s on one machine, the ten slowest probes of two runs took 1.7 to 6.5 s and made 243 queries without success.
+242 of those were refused and one was incomplete. None was answered without the write, and none was stale.
+
+So the probe measured refusals. It asked one router of each region, and backed off to 0.6 s. It now asks the region's next router after 10 ms, as a client would, and still counts that time.
+In one run at 62,000 queries/s, of which a third were refused, one probe took over 1 s, and the gate passed.

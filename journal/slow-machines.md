@@ -136,3 +136,37 @@ That is the likely way in which the gate `own_writes` failed under overload, bes
   [overload-collapse.md](overload-collapse.md) has the causes.
 - **Packet loss** stalls about a tenth of the calls, which no budget of 5% covers. Writes have one connection to each node, and no lanes.
 - **A client's writer** still resends a failed op before its partition's next batch. A slow node no longer fails ops, but a shard without a writable replica holds up the others.
+
+## Bursts
+
+A build that logged every refusal and the calls of every incomplete answer ran on one quiet machine, with 32 nodes a region and 500,000 items. Nearly all bad answers were in a few bursts of 0.1 to 0.3 s, of two kinds.
+
+**A router has been paused.** Its reads have 15 to 35 ms left, and spent up to 9 of them waiting for a batch. They now call at once, unless the router is saturated.
+Bad answers in the model, of 80,000 in five seeds, with each change alone:
+
+| Change | Region a | Region c | Region a, with five pauses of 15 to 70 ms | A router paused for 40%, of 40,000 |
+|---|---|---|---|---|
+| None | 35 | 142 | 4,326 | 2,887 |
+| **No wait for a batch after lost time** | **22** | **116** | **3,920** | **2,338** |
+| The same, only after a third of the deadline is lost | 35 | 142 | 3,867 | 2,747 |
+| Refuse an overdue read only while saturated | 35 | 142 | 4,892 | 2,887 |
+| Judge congestion by the nodes' own waits | 45 | 167 | 4,435 | 2,942 |
+| Give up overdue calls 10 ms later | 36 | 133 | 4,445 | 2,824 |
+| No limit on scattered reads after lost time | 35 | 142 | 4,319 | 2,887 |
+
+The fourth row is in the commit "Serve the reads that have waited for a pause of the router, at once". It removed nine in ten of the model's refusals, but made more answers late, and real routers then refused as saturated instead. It was taken out again.
+
+**A top tier changes its source.** Every feed of the region then calls one node, which is [a bug in part](bugs/returning-node-loads-top-tier-slowly.md).
+With 8 nodes a region at 2,000 queries/s, the fixes took the feeds that were not proven at a return from 0.76, 0.73 and 1.24% to 0.72, 0.57 and 0.71%, in three alternating runs on five shared cores. Every answer was good in all six.
+
+Single runs at full load, with the fourth row, and before the fix of the double change of source:
+
+| Scenario | Good | Refused | Where the bad answers were |
+|---|---|---|---|
+| `slow-machines`, two runs of 12 s | 99.65, 99.88% | 323, 84 | Refusals in 4 and 2 tenths of a second, by routers that had been busy for over 100 ms |
+| `kill-node` at 28,000 queries/s, 6 s; its return | 99.74; 99.93% | 23; 1 | 365 of 441 in the 0.3 s in which the tier loaded the shards from another region |
+| `pause-node`; its return | 99.39; 98.35% | 329; 912 | The same, and at both changes of source in the return |
+| `kill-router`; its return | 99.12; 99.76% | 1,377; 267 | The surviving router was saturated in about 13 tenths of a second |
+
+What stands in the way is the gap between two sources. The router first removes the old source's entities, which is most of it, and meanwhile each feed costs about three times as much.
+Loading the new source over the old entities, and removing the rest afterwards, would close it at a return. That was not built.
