@@ -116,7 +116,7 @@ func (n *node) openShards(ctx context.Context) (shardHolder, error) {
 		RetryWindow: n.config.RetryWindow, Now: n.faults.Now, Logger: n.logger, Registry: n.registry,
 	})
 	if err == nil {
-		outbox.Serve(ctx, n.transport, storage)
+		outbox.Serve(n.transport, storage)
 		n.viewerCopy.Start(storage)
 		tiers.Serve(n.transport, storage)
 		n.addCloser(tiers.Close)

@@ -59,7 +59,6 @@ type Follower struct {
 	ctx                         context.Context
 	cancel                      context.CancelFunc
 	goroutines                  sync.WaitGroup
-	pulls                       *concurrency.GoroutinePool // Part of goroutines.
 }
 
 // sourceTime is the cluster's time as the source has reported it.
@@ -107,7 +106,6 @@ func openFollower(options Options, selection Selection, state *meta.State) (_ *F
 
 func (f *Follower) start() {
 	f.ctx, f.cancel = context.WithCancel(context.Background())
-	f.pulls = concurrency.NewGoroutinePool(f.ctx, &f.goroutines)
 	f.timer = time.AfterFunc(time.Hour, func() { f.update(func(time.Duration) {}) })
 	f.followState()
 	f.goroutines.Go(f.runSnapshots)
@@ -132,7 +130,7 @@ func (f *Follower) update(input func(now time.Duration)) {
 		return
 	}
 	for _, pull := range actions.Pulls {
-		f.pulls.Go(func() { f.runPull(pull) })
+		f.goroutines.Go(func() { f.runPull(pull) })
 	}
 	if actions.NeedsSnapshot {
 		concurrency.TrySend(f.snapshotSignal)

@@ -20,6 +20,7 @@ import (
 const snapshotRetryInterval = time.Second
 
 func (f *Follower) runPull(pull *Pull) {
+	concurrency.GrowStack()
 	err := f.pullOnce(pull)
 	if failure := f.store.Err(); failure != nil {
 		select {

@@ -1,12 +1,10 @@
 package follower
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -95,10 +93,10 @@ func (n nodeState) Applied(id shard.ID) stream.Vector { return n.Store().Applied
 func (n nodeState) Horizon(id shard.ID) time.Time     { return n.Store().Horizon(id) }
 func (n nodeState) CatalogVersion() uint64            { return n.Store().Catalog().Version }
 
-// Serve answers the mirrors' pulls. It keeps a few goroutines until ctx ends.
-func (s *Source) Serve(ctx context.Context, network *transport.Transport, node StorageNode) {
+// Serve answers the mirrors' pulls.
+func (s *Source) Serve(network *transport.Transport, node StorageNode) {
 	s.node.Store(&node)
-	slots, goroutines := make(chan struct{}, maxConcurrentPulls), concurrency.NewGoroutinePool(ctx, new(sync.WaitGroup))
+	slots := make(chan struct{}, maxConcurrentPulls)
 	network.Handle(methodPull, func(call *transport.Request) {
 		outbox, due := s.readers, make(chan struct{})
 		if len(call.Body) > 0 && pullFormat(call.Body[0]) == formatViewerCopy {
@@ -108,8 +106,9 @@ func (s *Source) Serve(ctx context.Context, network *transport.Transport, node S
 			call.ReplyError(fmt.Errorf("%d pulls are already in progress", maxConcurrentPulls))
 			return
 		}
-		goroutines.Go(func() {
+		go func() {
 			defer func() { <-slots }()
+			concurrency.GrowStack()
 			pull, err := outbox.BeginPull(call.From, call.Body, func() { close(due) })
 			var body []byte
 			if err == nil {
@@ -124,7 +123,7 @@ func (s *Source) Serve(ctx context.Context, network *transport.Transport, node S
 			} else {
 				call.Reply(body)
 			}
-		})
+		}()
 	})
 }
 
