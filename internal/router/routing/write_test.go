@@ -184,6 +184,17 @@ func checkSharedRounds(t *testing.T, interval time.Duration, isEventual bool) {
 	}
 }
 
+func TestImmediateRoundsStartBelowTwoCalls(t *testing.T) {
+	m := newModel(t, 1, []int{32, 3, 3}, nearRoundTrips)
+	const spacing = storageapi.MaxImmediateRoundInterval * 2 / 3
+	now := runBatches(t, m, spacing, true, false).Add(spacing)
+	for id, sentAt := range listSendTimes(t, m, now, true, false) {
+		if !sentAt.After(now) {
+			t.Fatalf("the call to %s does not wait for a round of 1.5 calls", id)
+		}
+	}
+}
+
 // runBatches returns the start of the last batch.
 func runBatches(t *testing.T, m *model, spacing time.Duration, overlaps, isEventual bool) time.Time {
 	now := m.now
