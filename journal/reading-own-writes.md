@@ -51,7 +51,7 @@ From the other side this looks exactly like a paused node beside a paused router
 
 | Check | Before | After |
 |---|---|---|
-| Pages that lacked their hide, with the write's router cut off, on real processes | 15 of 20 | None |
+| Pages that lacked their hide, with the write's router cut off, on real processes | 15 of 20 | None of 26 |
 | Complete feeds with distant regions and one node of 4 killed, at 1,500 queries/s; two alternating runs of 12 s on five shared cores | 99.20, 99.14% | 99.28, 99.18% |
 | `immediate` writes in that region, p99 | 362, 357 ms | 371, 367 ms |
 | `immediate` writes while a node is added and drained, p99; one run each | 69 ms | 46 ms |
@@ -66,8 +66,8 @@ But with one slow node of three it left 1,942 answers of six seeds incomplete in
 
 ## The gate `visibility`
 
-It failed at the peak with delays of up to 6.6 s, which is the probe's own timeout. At 75,000 queries/s on one machine, the ten slowest probes of two runs took 1.7 to 6.5 s and made 243 queries without success.
-242 of those were refused and one was incomplete. None was answered without the write, and none was stale.
+It failed at the peak with delays of up to 6.6 s, which is the probe's own timeout. At 75,000 queries/s on one machine, the ten slowest probes of two runs took 1.7 to 6.5 s and made 238 queries without success.
+237 of those were refused or failed otherwise, and one was incomplete. None was answered without the write, and none was stale.
 
 So the probe measured refusals. It asked one router of each region, and backed off to 0.6 s. It now asks the region's next router after 10 ms, as a client would, and still counts that time.
 In one run at 62,000 queries/s, of which a third were refused, one probe took over 1 s, and the gate passed.
