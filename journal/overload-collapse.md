@@ -47,3 +47,17 @@ The last run's late answers mostly waited in routers' sockets, on a busier machi
 - **The return of a paused node** was not traced. In one run with 10 nodes a region, 97.4% were good in the outage and 99.1% at the return, with timeouts as the most frequent cause. The seven cores were too few for that cluster.
 - The gradual return is tested in each language's balancer and in the load generator, but not through a client's probe.
 - **`restart-routers` fails its gates on the seven cores, before and after.** In one run each at 4,000 queries/s, recovery took 3.4 and 3.2 s against a limit of 2 s, and 7 and 20 feeds were blank. That was not traced.
+
+## Three nodes a region on two cores
+
+A later version ran `query-overload` with the cluster on two cores, the load generator on three others, and one router a region. The machine was busy, and each row is one run of 6 s.
+
+| Queries/s, before; in the overload | Good before | Good answers a second in the overload | Refused; late | Write p99 | 99% good again after |
+|---|---|---|---|---|---|
+| 6,000; 12,000 | 99.8% | 8,709 | 24; 2.4% | 140 ms | 1.1 s |
+| 8,000; 16,000 | 100% | 10,749 | 30; 0.8% | 256 ms | 0.2 s |
+| 9,000; 18,000, three runs | 4, 77, 94% | 767, 5,145, 7,732 | 53 to 90; 5 to 55% | 452 to 6,369 ms | Not within 3 s |
+| 11,000; 22,000 | 25% | 2,298 | 87; 41% | 1,205 ms | Not within 3 s |
+
+From 8,000, the highest rate that was all good, the good answers exceeded that rate, but some of the excess was late instead of refused. The last four runs came later, with the first runs' collections still in the cluster, and began above its capacity.
+There the good answers fell far below it. Whether other load on those cores or the routers caused that was not separated. No such run has had 32 nodes a region.
