@@ -11,8 +11,11 @@ const (
 // Yielder makes a long computation yield its processor far more often than the scheduler's 10 ms,
 // so that queries do not queue behind it. The zero value is ready.
 type Yielder struct {
-	steps      int
-	sliceStart time.Time
+	// Throttle, if set, replaces the yields by its pauses.
+	Throttle *Throttle
+
+	steps int
+	slice Slice
 }
 
 // Advance records steps of a few nanoseconds each.
@@ -26,11 +29,15 @@ func (p *Yielder) Advance(steps int) {
 //go:noinline
 func (p *Yielder) yieldIfDue() {
 	p.steps = 0
-	if !p.sliceStart.IsZero() {
-		if time.Since(p.sliceStart) < yieldInterval {
+	if p.Throttle != nil {
+		p.Throttle.EndSlice(&p.slice)
+		return
+	}
+	if !p.slice.start.IsZero() {
+		if time.Since(p.slice.start) < yieldInterval {
 			return
 		}
 		Yield()
 	}
-	p.sliceStart = time.Now()
+	p.slice.Restart()
 }

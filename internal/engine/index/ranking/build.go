@@ -89,7 +89,10 @@ func (r *Ranking) compactSegments(inputs []*Segment, weight int, isBehind bool) 
 	if build == nil {
 		return
 	}
-	build.inputs, build.isPaced = inputs, !isBehind && r.canPace(weight)
+	build.inputs = inputs
+	if !isBehind && r.canPace(weight) {
+		build.throttle = compactionThrottle
+	}
 	if keepsPosition := len(inputs) > 1 || !inputs[0].needsRebuild(); keepsPosition && !inputs[0].isFirst() {
 		build.rankOffset = inputs[0].RankOffset
 	}
@@ -121,20 +124,20 @@ type build struct {
 	vocabulary  vocabulary.Vocabulary // Of the view that the build publishes.
 	totalWeight int                   // Of entries.
 	memory      *builderMemory
-	rankOffset  uint32 // Of the first output. It is not 0 if the build merges the later segments of other builds.
-	isPaced     bool   // By compactionThrottle. parallelism is then 1.
+	rankOffset  uint32                // Of the first output. It is not 0 if the build merges the later segments of other builds.
+	throttle    *concurrency.Throttle // Nil unless the build is paced. parallelism is then 1.
 	slice       concurrency.Slice
 }
 
 // forEachPacedBatch is forEachBatch for the passes that take most of a build's time.
 func (b *build) forEachPacedBatch(entries []buildEntry, row *entity.Row, visit func(layout *entity.Layout, start int, batch []buildEntry)) {
-	if !b.isPaced {
+	if b.throttle == nil {
 		b.forEachBatch(entries, row, visit)
 		return
 	}
 	for first := 0; first < len(entries); first += batchLength {
 		b.forEachBatch(entries[first:min(first+batchLength, len(entries))], row, func(layout *entity.Layout, _ int, batch []buildEntry) { visit(layout, first, batch) })
-		compactionThrottle.EndSlice(&b.slice)
+		b.throttle.EndSlice(&b.slice)
 	}
 }
 
@@ -218,7 +221,7 @@ func (b *build) scoreEntries(entries []buildEntry, getEntry func(index int) (tag
 // finish builds and publishes the segments. It returns false if the ranking was closed first.
 func (b *build) finish() bool {
 	defer b.entries.Free()
-	sortEntries(b.store, b.entries.Items, b.parallelism)
+	sortEntries(b.store, b.entries.Items, b.parallelism, b.throttle)
 	parts := b.indexEntries()
 	b.forEachPart(parts, func(part *buildPart) { b.addRequestedFiles(part.output) })
 	b.forEachPart(parts, func(part *buildPart) { part.needsFlush = b.hasCounters && b.lowerSumLimits(part) })

@@ -29,9 +29,14 @@ const (
 	maxOutdatedSamples = 48
 )
 
-// compactionThrottle slows a compaction while other work needs its processor. The nodes of a region see the same searches and
+// compactionThrottle limits a compaction to about a quarter of a core, and to less while other work needs its processor.
+// A router that needs over one of its two cores would otherwise fall behind. The nodes of a region see the same searches and
 // equal shares of the writes, so their compactions fall due together, and would fill any core that several of them share.
-var compactionThrottle = &concurrency.Throttle{SliceTime: 200 * time.Microsecond, ContendedPause: 4 * time.Millisecond}
+var compactionThrottle = func() *concurrency.Throttle {
+	throttle := concurrency.NewThrottle(300*time.Microsecond, time.Millisecond)
+	throttle.ContendedPause = 3 * time.Millisecond
+	return throttle
+}()
 
 // canPace reports whether compactionThrottle applies. An import has no searches to protect, and a large compaction would take hours.
 func (r *Ranking) canPace(weight int) bool {

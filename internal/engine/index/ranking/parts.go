@@ -159,6 +159,7 @@ func (b *build) indexPart(part *buildPart) {
 	if p.fuzzy != nil {
 		part.words, p.builder.UnsignedKeys = p.fuzzy.words, p.fuzzy.allKeys
 	}
+	p.builder.SetThrottle(b.throttle)
 	part.output.Segment = p.builder.Finish()
 	if load >= minWeighedLoad {
 		part.output.weight = max(part.output.weight, int(min(load, 1)*float64(b.group.maxSegmentWeight)))

@@ -37,11 +37,11 @@ type sorter struct {
 	yielder concurrency.Yielder
 }
 
-// sortEntries orders entries by descending score, then by ascending id.
-func sortEntries(store *entity.Store, entries []buildEntry, parallelism int) {
+// sortEntries orders entries by descending score, then by ascending id. throttle may be nil.
+func sortEntries(store *entity.Store, entries []buildEntry, parallelism int, throttle *concurrency.Throttle) {
 	scratch := offheap.NewBuffer[buildEntry](len(entries))
 	defer scratch.Free()
-	sorter := sorter{store: store, scratch: scratch.Items}
+	sorter := sorter{store: store, scratch: scratch.Items, yielder: concurrency.Yielder{Throttle: throttle}}
 	if parallelism == 1 {
 		sorter.sortByKeyAndID(entries)
 		return

@@ -53,6 +53,9 @@ type builderTerm struct {
 	position uint32
 }
 
+// SetThrottle makes later calls pause by throttle. With nil they only yield.
+func (b *Builder) SetThrottle(throttle *concurrency.Throttle) { b.yielder.Throttle = throttle }
+
 // NewBuilder returns a builder for rankCount entities with columnCount range columns.
 func NewBuilder(rankCount, columnCount int) *Builder {
 	return newBuilder(rankCount, columnCount, 16*rankCount)
