@@ -94,6 +94,21 @@ That is slower than a rebuild. The image was from the first third of the import,
 The pause now also ends once a flood of writes has. A large node still has a slow restart until its next image is complete, which is about 4 minutes after an import of 62 million items.
 A whole node of that size was not restarted. The 0.8 s around the store should not grow with the items.
 
+## Images that are not worth writing
+
+Loading 2 billion items [took 828 s instead of 516](full-size-2.md), and each node saved about five images meanwhile. A save takes 2.3 µs an entity, and the next is due after changes to a sixteenth of them.
+So from about 27,000 changed entities a second, an image is outdated when it is complete. Until the first image, checkpoints write no deltas either.
+
+| Rule | Outcome |
+|---|---|
+| No save while that many entities change | Not built. A node under such writes would never have an image, although one with half of its entities in deltas still starts three times as fast as a rebuild |
+| **No save for 30 s after the node has gained 20,000 entities a second over 10 s** | The memory limit ends every such growth. A load of 62.5 million items wrote none, and the only one began 40 s after it |
+
+The gain in the load's time was not measured by itself. A save could also [begin before the disk was measured](bugs/image-started-on-an-unmeasured-disk.md).
+
+On cores that other processes also used, that image took 591 s, because the throttle gives way. The pause of four times as long would have left an hour of deltas, which take 13 s to replay.
+It now ends once images average 16 MB/s, as they did without contention.
+
 ## Installing a shard
 
 An empty replica took 330 s, and the target is 120. `-test.bench InstallSnapshots` installs every shard from files on 3 cores.
