@@ -128,9 +128,8 @@ type capacity struct {
 	hasAbsentPeer atomic.Bool // As of the last tick.
 	// snapshotSpaceBytes is the free disk space that an aborted download needs, until the next download starts.
 	snapshotSpaceBytes atomic.Int64
-	lastSnapshotBytes  atomic.Int64 // The uncompressed size of the last download, or 0.
-	measurementMutex   sync.Mutex   // Orders the stores to resources.
-	stagingMutex       sync.Mutex   // Held from the check of the space for a snapshot's tables until they are written.
+	measurementMutex   sync.Mutex // Orders the stores to resources.
+	stagingMutex       sync.Mutex // Held from the check of the space for a snapshot's tables until they are written.
 
 	mutex     sync.Mutex
 	shortages map[shardmap.NodeID]shortage // Guarded by mutex.

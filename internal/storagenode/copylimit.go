@@ -40,26 +40,9 @@ func computeCopyLimit(resources []resource, storedShardCount int) int {
 	return int(max(limit, 1))
 }
 
-// computeFirstCopyLimit is computeCopyLimit for a node that has no shard yet, but has downloaded one of snapshotBytes.
-// A second download then overlaps the first installation, if both shards would fit even as texts in which no word repeats.
-func computeFirstCopyLimit(resources []resource, snapshotBytes int64) int {
-	const maxIndexExpansion = 16
-	limit := computeCopyLimit(resources, 0)
-	lacksRoom := slices.ContainsFunc(resources, func(r resource) bool { return r.getSignalLimit()-r.Used < 2*maxIndexExpansion*snapshotBytes })
-	if limit == 0 || snapshotBytes == 0 || lacksRoom {
-		return limit
-	}
-	return 2
-}
-
 // updateCopyLimit passes the last measurement to the Machine. The caller is in Node.update.
 func (n *Node) updateCopyLimit() {
-	resources := *n.capacity.resources.Load()
-	if storedShardCount := n.machine.CountStoredShards(); storedShardCount > 0 {
-		n.machine.SetCopyLimit(computeCopyLimit(resources, storedShardCount))
-	} else {
-		n.machine.SetCopyLimit(computeFirstCopyLimit(resources, n.capacity.lastSnapshotBytes.Load()))
-	}
+	n.machine.SetCopyLimit(computeCopyLimit(*n.capacity.resources.Load(), n.machine.CountStoredShards()))
 }
 
 // spaceCheckingWriter fails a download once the disk could not hold the tables of the snapshot too.

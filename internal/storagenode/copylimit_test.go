@@ -79,18 +79,6 @@ func TestConcurrentCopiesFitBelowTheSignalLimit(t *testing.T) {
 	}
 }
 
-func TestSecondDownloadOverlapsTheFirstInstallationOnlyWithAmpleRoom(t *testing.T) {
-	for _, testCase := range []struct {
-		usedBytes, snapshotBytes int64
-		expectedLimit            int
-	}{{100, 0, 1}, {100, 10, 2}, {100, 100, 1}, {950, 1, 0}} {
-		memory := resource{Usage: resourceusage.Usage{Used: testCase.usedBytes, Usable: 1000}}
-		if limit := computeFirstCopyLimit([]resource{memory}, testCase.snapshotBytes); limit != testCase.expectedLimit {
-			t.Errorf("%+v: limit = %d", testCase, limit)
-		}
-	}
-}
-
 func TestDownloadFailsWithoutSpaceForItsInstallation(t *testing.T) {
 	t.Parallel()
 	c, disk := startTestCluster(t, 1), &sizedFS{FS: vfs.Default}

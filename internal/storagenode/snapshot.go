@@ -82,15 +82,10 @@ func (n *Node) downloadSnapshot(snapshot *replication.Snapshot, file *os.File) (
 	if snapshot.Vector, err = DownloadSnapshot(n.ctx, n.options.Transport, snapshot.From, snapshot.Shard, schema.CollectionSet{}, writer); err != nil {
 		return err
 	}
-	downloaded := cancelableFile{n.ctx, file}
-	uncompressedBytes, err := measureUncompressedBytes(io.NewSectionReader(downloaded, 0, writer.sizeBytes))
-	if err != nil {
-		return err
-	}
-	n.capacity.lastSnapshotBytes.Store(uncompressedBytes)
 	n.capacity.stagingMutex.Lock()
 	defer n.capacity.stagingMutex.Unlock()
-	if err := n.checkTableSpace(io.NewSectionReader(downloaded, 0, writer.sizeBytes), uncompressedBytes); err != nil {
+	downloaded := cancelableFile{n.ctx, file}
+	if err := n.checkTableSpace(io.NewSectionReader(downloaded, 0, writer.sizeBytes)); err != nil {
 		return err
 	}
 	staged, err := n.store.StageSnapshot(snapshot.Shard, io.NewSectionReader(downloaded, 0, writer.sizeBytes))

@@ -10,31 +10,11 @@ import (
 	"github.com/klauspost/compress/s2"
 )
 
-const (
-	// tableRecordOverheadBytes is the minimum that a Pebble table adds to a record: three lengths and the key's trailer.
-	tableRecordOverheadBytes = 11
-	// maxTableExpansion bounds estimateTableBytes, as a multiple of the uncompressed snapshot, in which a record has at least 5 bytes.
-	maxTableExpansion = 3
-)
-
-// measureUncompressedBytes decompresses nothing.
-func measureUncompressedBytes(snapshot *io.SectionReader) (int64, error) {
-	encoded, err := s2.IndexStream(bufio.NewReader(io.NewSectionReader(snapshot, 0, snapshot.Size())))
-	var index s2.Index
-	if err == nil {
-		_, err = index.Load(encoded)
-	}
-	if err != nil {
-		return 0, fmt.Errorf("read the downloaded snapshot: %w", err)
-	}
-	return index.TotalUncompressed, nil
-}
+// tableRecordOverheadBytes is the minimum that a Pebble table adds to a record: three lengths and the key's trailer.
+const tableRecordOverheadBytes = 11
 
 // checkTableSpace fails, and blocks further copies, if the disk cannot hold the tables of a downloaded snapshot.
-func (n *Node) checkTableSpace(snapshot *io.SectionReader, uncompressedBytes int64) error {
-	if _, freeBytes, isKnown := n.readDiskSpace(); !isKnown || freeBytes > maxTableExpansion*uncompressedBytes {
-		return nil
-	}
+func (n *Node) checkTableSpace(snapshot *io.SectionReader) error {
 	tableBytes, err := estimateTableBytes(snapshot)
 	if err != nil {
 		return fmt.Errorf("read the downloaded snapshot: %w", err)
