@@ -41,9 +41,10 @@ func (s *traverser) findEntryCosine(sequence ranking.Sequence) float64 {
 	return vector.ToCosine(c.dots[index%memtableChunkLength], m.target.Scale(), c.vectors.Scales[index])
 }
 
-// reportMemtableCosines has the open memtable sealed early once that saves time. One chunk costs no more than the segment that would replace it.
+// reportMemtableCosines has the open memtable sealed early once that saves time. One chunk costs no more than the segment that would replace it,
+// and a search with a head would lose more to the build of the next one.
 func (s *traverser) reportMemtableCosines() {
-	if count := s.memtableCosines.chunkCount; count > 1 {
+	if count := s.memtableCosines.chunkCount; count > 1 && s.head == nil {
 		s.ranking.AddMemtableCost((count - 1) * memtableChunkNanoseconds)
 	}
 }
