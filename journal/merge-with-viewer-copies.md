@@ -50,6 +50,8 @@ With all of them, at a 32nd of the size, in three alternating runs on six busy c
 | Storage nodes' core-seconds | 12.5, 17.3, 15.6 | 9.2, 9.2, 10.0 |
 | Digests returned after, s | 4.03, 5.12, 4.97 | 3.18, 2.95, 3.47 |
 
+Slices of 1.5 ms between a worker's yields, instead of 0.25, gained nothing: 3.99, 3.94 and 4.72 s against 2.89, 4.09 and 3.93. The machine was busier then, which also shows how far these figures move.
+
 ## The price
 
 After a large merge each copy installs snapshots, one shard at a time. That costs about as much as applying the entries would have, and a lookup has one copy in its region until then.
