@@ -180,7 +180,7 @@ func (r *Router) sendProbe(probe routing.Probe, sentAt time.Time) {
 
 // sendIndirectProbe uses the connection that forwarded fences take.
 func (r *Router) sendIndirectProbe(probe routing.IndirectProbe) {
-	request := storageapi.ForwardRequest{Target: probe.Target.ID, Method: storageapi.MethodPing}
+	request := storageapi.ForwardRequest{Target: probe.Target.ID, Method: storageapi.MethodFenceProbe}
 	r.Transport.Go(probe.Witness.ID, transport.ClassWrite, storageapi.MethodForward, request.AppendTo(nil), probeTimeout, func(body []byte, err error) {
 		defer transport.Release(body)
 		var reply storageapi.WriteReply

@@ -258,3 +258,23 @@ func TestWriteOfCutOffRouterIsInTheOtherRoutersFeed(t *testing.T) {
 		t.Errorf("none of %d pages has the viewer from the copy", itemCount)
 	}
 }
+
+// A node that is loading its store answers pings, but has no handler for fences yet.
+func TestImmediateWriteDoesNotWaitForALoadingNode(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{NodesPerRegion: 3, RoutersPerRegion: 1, ShardCount: copyShardCount, Network: "none"})
+	router := clustertest.NewClient(t, cluster, "a")
+	_, err := router.PutSchema(t.Context(), "users", api.Schema{Fields: map[string]api.Field{"hidden": {Type: "set"}}})
+	assertion.RequireNoError(t, err)
+	const loadingNode = "a-storage-2" // It is no voter.
+	assertion.RequireNoError(t, errors.Join(cluster.Kill(loadingNode), cluster.SetDisk(loadingNode, fault.Disk{SyncDelay: 10 * time.Second}), cluster.Restart(loadingNode)))
+	var batch api.WriteRequest
+	for number := range 20 {
+		batch.Ops = append(batch.Ops, api.Op{Collection: "users", ID: fmt.Sprint("u", number), Add: map[string][]string{"hidden": {"item"}}})
+	}
+	for range 10 {
+		time.Sleep(200 * time.Millisecond)
+		assertion.RequireNoError(t, router.Call(t.Context(), http.MethodPost, "/v1/write", batch, nil))
+	}
+	assertion.RequireNoError(t, cluster.Kill(loadingNode))
+}

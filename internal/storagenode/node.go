@@ -163,6 +163,7 @@ func Open(options Options) (*Node, error) {
 	options.Transport.Handle(storageapi.MethodWrite, n.newWriteHandler((*storageapi.WriteFrame).DecodeSingleRequest))
 	options.Transport.Handle(storageapi.MethodWriteFrame, n.newWriteHandler((*storageapi.WriteFrame).Decode))
 	options.Transport.Handle(storageapi.MethodFence, n.handleFence)
+	options.Transport.Handle(storageapi.MethodFenceProbe, func(request *transport.Request) { request.Reply(nil) })
 	options.Transport.Handle(storageapi.MethodForward, n.handleForward)
 	n.store.SetClearer(n)
 	n.startTask(n.drainTask, n.runDrains)

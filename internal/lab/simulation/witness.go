@@ -42,7 +42,7 @@ func (r *router) isCutOffWithoutWitness(peer *node) bool {
 }
 
 func (r *router) sendIndirectProbe(probe routing.IndirectProbe) {
-	request := storageapi.ForwardRequest{Target: probe.Target.ID, Method: storageapi.MethodPing}
+	request := storageapi.ForwardRequest{Target: probe.Target.ID, Method: storageapi.MethodFenceProbe}
 	r.callNode(probe.Witness, func(witness *process, reply func(func())) {
 		witness.forwardCall(&request, func(outcome storageapi.WriteReply) {
 			if len(outcome.Failures) == 0 {
@@ -55,7 +55,7 @@ func (r *router) sendIndirectProbe(probe routing.IndirectProbe) {
 // serveFenceCall passes reply an encoded storageapi.WriteReply.
 func (p *process) serveFenceCall(method uint8, body []byte, reply func([]byte)) {
 	switch method {
-	case storageapi.MethodPing:
+	case storageapi.MethodFenceProbe:
 		reply(nil)
 	case storageapi.MethodFence:
 		p.beginFence(body, reply)

@@ -27,7 +27,7 @@ type indirectHealth struct {
 	probeCount      int
 }
 
-// IndirectProbe asks the driver to have Witness ping Target.
+// IndirectProbe asks the driver to have Witness probe Target.
 type IndirectProbe struct{ Witness, Target *Peer }
 
 // SelectIndirectProbes follows each Tick.

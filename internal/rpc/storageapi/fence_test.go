@@ -29,7 +29,7 @@ func FuzzForwardRequest(f *testing.F) {
 			return
 		}
 		if err := again.Decode(request.AppendTo(nil)); err != nil || !reflect.DeepEqual(again, request) || request.Method == MethodWrite {
-			t.Errorf("%+v decodes as %+v (error: %v), expected the same ping or fence", request, again, err)
+			t.Errorf("%+v decodes as %+v (error: %v), expected the same probe or fence", request, again, err)
 		}
 	})
 }

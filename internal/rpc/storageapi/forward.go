@@ -14,6 +14,9 @@ import (
 // and otherwise has one failure. A node of 0.3.0 does not know it.
 const MethodForward = 30
 
+// MethodFenceProbe has an empty request and reply. Unlike a ping, it is refused while the node loads its store, and so serves nobody and takes no fence.
+const MethodFenceProbe = 31
+
 // The failures of a forwarded call.
 var (
 	FailureTargetDown   = WriteFailure{Code: api.CodeNotReady} // No connection could be opened.
@@ -23,7 +26,7 @@ var (
 // ForwardRequest asks a storage node to make a call for a router that cannot reach Target.
 type ForwardRequest struct {
 	Target shardmap.NodeID
-	Method uint8 // MethodPing, MethodFence or MethodCopyFence.
+	Method uint8 // MethodFenceProbe, MethodFence or MethodCopyFence.
 	Body   []byte
 }
 
@@ -39,8 +42,8 @@ func (r *ForwardRequest) Decode(data []byte) error {
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	if !slices.Contains([]uint8{MethodPing, MethodFence, MethodCopyFence}, r.Method) {
-		return fmt.Errorf("forward a call to %s: method %d is neither a ping nor a fence", r.Target, r.Method)
+	if !slices.Contains([]uint8{MethodFenceProbe, MethodFence, MethodCopyFence}, r.Method) {
+		return fmt.Errorf("forward a call to %s: method %d is neither a fence nor its probe", r.Target, r.Method)
 	}
 	return nil
 }
