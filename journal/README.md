@@ -44,6 +44,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Two classes of write](write-classes.md)
 - [Which ops a router may send to a second origin](write-failover.md)
 - [Writes that go to another region](write-fences.md)
+- [Reading one's own writes](reading-own-writes.md)
+- [When every write is immediate](immediate-writes.md)
 - [Resending part of a batch](client-resends.md)
 - [Group commit](group-commit.md)
 - [Torn writes in the log](torn-writes.md)
@@ -82,6 +84,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Merging a backlog from packs](packs.md)
 - [Transferring and pacing a backlog](merge-transfer.md)
 - [Queries during a merge, and its length](merge-latency.md)
+- [The merge after a long split, with viewer copies](merge-with-viewer-copies.md)
 
 ## Latency and overload
 
@@ -95,6 +98,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A second copy of viewers in each region](viewer-copy.md)
 - [A writer that does not stop for one shard](writer-isolation.md)
 - [The tail of storage nodes at the peak](storage-tail.md)
+- [Background work at the peak](background-work.md)
+- [Writes under packet loss and other single faults](writes-under-faults.md)
 - [A router's cost, third attempt](router-cost.md)
 - [How clients choose a router](router-choice.md)
 - [Routers that collapse under overload](overload-collapse.md)
@@ -116,6 +121,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The test on separate machines](multi-machine.md)
 - [Where the time goes at full size](full-size.md)
 - [The main job at full size on 0.4.0](full-size-2.md)
+- [The main job at full size, on the final design of 0.4.0](full-size-3.md)
+- [Whole nodes with 62 million items](whole-dense-node.md)
 - [The load generator for two classes of write and 2 billion items](load-generator.md)
 - [Where the time goes on 32 cores](time-table.md)
 - [Assigning cores to a local cluster](core-assignment.md)
