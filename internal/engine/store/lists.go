@@ -16,13 +16,14 @@ import (
 )
 
 // readSetLists is ReadLists for sets and weights. Only the lists of found entities are cached.
-func (r *entityReader) readSetLists(collectionID schema.CollectionID, id []byte, fields []schema.FieldID, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error) {
+func (r *entityReader) readSetLists(collectionID schema.CollectionID, id []byte, fields []schema.FieldID, vector *vectorRead, lists []query.KeyList, beforeLoad func()) ([]query.KeyList, error) {
 	if r.isExpiredViewer(collectionID, id) {
 		return lists, query.ErrViewerNotFound
 	}
 	now, entity := r.options.Now().UnixMilli(), crdt.ComputeSeededHash(crdt.AppendKey(make([]byte, 0, 64), collectionID, id))
-	lists, isCached := r.lists.Lookup(entity, fields, now, lists)
-	if isCached {
+	var isCached bool
+	readCache := func() { lists, isCached = r.lists.Lookup(entity, fields, now, lists) }
+	if vector.copyBeside(readCache); isCached {
 		return lists, nil
 	}
 	beforeLoad()
@@ -55,12 +56,11 @@ func (r *entityReader) readSetLists(collectionID schema.CollectionID, id []byte,
 		if err := load.readSummaries(memory, now); err != nil {
 			return lists, r.recordFailure(err)
 		}
-		lists, isCached = r.lists.Lookup(entity, fields, now, lists)
-		if isCached {
+		if vector.copyBeside(readCache); isCached {
 			return lists, nil
 		}
 	}
-	load := listLoad{shard: state, target: target, fields: fields}
+	load := listLoad{shard: state, target: target, fields: fields, vector: vector}
 	if err := load.readSummaries(memory, now); err != nil {
 		return lists, r.recordFailure(err)
 	}
@@ -99,6 +99,7 @@ type listLoad struct {
 	target    entityReference
 	fields    []schema.FieldID
 	summaries []crdt.Summary // By position in fields.
+	vector    *vectorRead    // Is copied when the scan begins.
 
 	// active was the shard's write buffer when the scan began, and newest the last write to each set in it.
 	active        *changes
@@ -174,6 +175,7 @@ func (l *listLoad) openScan() (*setScan, error) {
 	l.summaries = make([]crdt.Summary, len(l.fields))
 	l.shard.mutex.lockToRead(l.target.key)
 	defer l.shard.mutex.Unlock()
+	l.vector.copyLocked()
 	if !l.shard.hasViewer(&l.target) {
 		return nil, l.shard.store.Err()
 	}

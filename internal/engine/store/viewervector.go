@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"sync"
 
 	"github.com/feeddb/feeddb/internal/engine/store/listcache"
 	"github.com/feeddb/feeddb/internal/model/query"
@@ -18,20 +19,29 @@ func (r *entityReader) ReadLists(collectionID schema.CollectionID, id []byte, fi
 	}
 	defer r.endCall()
 	if !endsWithVector(r.collectionSet.Catalog().Collection(collectionID), fields) {
-		return r.readSetLists(collectionID, id, fields, lists, beforeLoad)
+		return r.readSetLists(collectionID, id, fields, nil, lists, beforeLoad)
 	}
+	state, target, err := r.collectionSet.resolveEntity(collectionID, id)
 	start, last := len(lists), len(fields)-1
-	var err error
-	if last > 0 {
-		lists, err = r.readSetLists(collectionID, id, fields[:last], lists, beforeLoad)
-	}
 	if err == nil {
-		lists, err = r.appendVectorList(lists, collectionID, id, fields[last])
+		err = target.checkField(fields[last])
 	}
 	if err != nil {
-		return lists[:start], err
+		return lists, err
 	}
-	return lists, nil
+	read := vectorReadPool.Get().(*vectorRead)
+	defer read.release()
+	read.shard, read.target, read.field = state, target, fields[last]
+	if last > 0 {
+		lists, err = r.readSetLists(collectionID, id, fields[:last], read, lists, beforeLoad)
+	} else {
+		read.copyBeside(func() {})
+	}
+	if err != nil || !read.isFound {
+		return lists[:start], cmp.Or(err, r.Err(), query.ErrViewerNotFound)
+	}
+	read.body = query.PadList(read.body)
+	return listcache.AppendCopy(lists, read.body), nil
 }
 
 func endsWithVector(collection *schema.Collection, fields []schema.FieldID) bool {
@@ -42,23 +52,40 @@ func endsWithVector(collection *schema.Collection, fields []schema.FieldID) bool
 	return last < len(collection.Fields) && collection.Fields[last].Type == schema.TypeVector
 }
 
-// appendVectorList reads the index, which holds every register, so it needs neither the disk nor the list cache.
-func (r *entityReader) appendVectorList(lists []query.KeyList, collectionID schema.CollectionID, id []byte, field schema.FieldID) ([]query.KeyList, error) {
-	state, target, err := r.collectionSet.resolveEntity(collectionID, id)
-	if err == nil {
-		err = target.checkField(field)
+var vectorReadPool = sync.Pool{New: func() any { return new(vectorRead) }}
+
+// vectorRead reads a viewer's vector from the index, which holds every register. One op may change the vector and the sets,
+// so both are read while the shard's mutex is held once. A nil vectorRead stands for a query without a vector.
+type vectorRead struct {
+	shard   *shardState
+	target  entityReference
+	field   schema.FieldID
+	body    []byte
+	isFound bool
+}
+
+func (v *vectorRead) release() {
+	*v = vectorRead{body: v.body}
+	vectorReadPool.Put(v)
+}
+
+// copyBeside calls readSets, and copies the vector as of the same instant.
+func (v *vectorRead) copyBeside(readSets func()) {
+	if v != nil {
+		v.shard.mutex.lockToRead(v.target.key)
+		defer v.shard.mutex.Unlock()
+		v.copyLocked()
 	}
-	if err != nil {
-		return lists, err
+	readSets()
+}
+
+// copyLocked requires the shard's mutex.
+func (v *vectorRead) copyLocked() {
+	if v == nil {
+		return
 	}
-	state.mutex.lockToRead(target.key)
-	defer state.mutex.Unlock()
-	holder := target.findHolder(target.Retention.ComputeCutoff(r.options.Now()), true)
-	if holder == nil {
-		return lists, cmp.Or(r.Err(), query.ErrViewerNotFound)
+	holder := v.target.findHolder(v.target.Retention.ComputeCutoff(v.shard.store.options.Now()), true)
+	if v.isFound = holder != nil; v.isFound {
+		v.body = holder.AppendBody(v.body[:0], v.target.id, v.field)
 	}
-	lists = listcache.AppendCopy(lists, nil)
-	added := &lists[len(lists)-1]
-	*added = query.PadList(holder.AppendBody(*added, id, field))
-	return lists, nil
 }
