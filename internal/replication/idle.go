@@ -13,7 +13,9 @@ const (
 )
 
 // IsIdle reports whether the Machine has nothing to do but exchange heartbeats.
-func (m *Machine) IsIdle() bool { return m.now-m.activeAt > idleDelay }
+func (m *Machine) IsIdle() bool { return m.isIdle() }
+
+func (n *nodeState) isIdle() bool { return n.now-n.activeAt > idleDelay }
 
 // SkipIdleTicks returns the number of ticks before the next heartbeat if the Machine is idle, and otherwise 0.
 // The driver omits those ticks for as long as IsIdle holds. Waking the process costs far more than a tick does.

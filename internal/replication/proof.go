@@ -15,6 +15,9 @@ import (
 // It counts ticks, so that a pause of this process is not attributed to the member.
 const startupGraceTicks = 20
 
+// maxContactEchoAge ends the lease of a node that can only receive before its partners stop pushing entries to it.
+const maxContactEchoAge = peerTimeout - storageapi.ServingLease - ticksPerHeartbeat*TickInterval
+
 // prover finds how current each replica is, puts it into service, and publishes that as a Freshness.
 //
 // A shard has no leader, so a replica may lack acknowledged writes, and an answer must say so. Clocks cannot be compared.
@@ -29,7 +32,8 @@ type prover struct {
 	*nodeState
 	timekeeper *timekeeper
 
-	publishedAt time.Duration // Of the last Freshness.
+	leaseStart  time.Duration // Of the last Freshness, or 0 before the first.
+	contactedAt time.Duration // When a message last showed that a partner and this node reach each other.
 }
 
 // memberStatus is a member's statusReport, in local time.
@@ -217,9 +221,9 @@ func (v *prover) advanceServing(replica *replica) {
 }
 
 func (v *prover) publishFreshness() {
-	v.requireProofsAfterPause()
+	v.renewLease()
 	freshness := NewFreshness(len(v.replicas.all))
-	freshness.expiry = v.now + storageapi.ServingLease
+	freshness.expiry = v.leaseStart + storageapi.ServingLease
 	freshness.completeAsOf = make([]time.Duration, len(v.shardMap.Shards))
 	for _, replica := range v.replicas.all {
 		if replica.isActive && !replica.isRemoved() {
@@ -272,14 +276,36 @@ func (v *prover) deferService(replica *replica) bool {
 	return replica.currentAsOf < required.asOf && v.now < required.serviceDueAt
 }
 
-// requireProofsAfterPause runs before each publication.
-func (v *prover) requireProofsAfterPause() {
-	if v.publishedAt != 0 && v.now > v.publishedAt+storageapi.ServingLease {
+// renewLease runs before each publication. Routers end the fences of a node that is silent to its partners, whether it is
+// paused or isolated. So the lease counts from the last contact with a partner, and after it the node needs a new proof.
+func (v *prover) renewLease() {
+	if v.leaseStart != 0 && v.now > v.leaseStart+storageapi.ServingLease {
 		for _, replica := range v.replicas.all {
 			replica.required.asOf = v.now
 		}
 	}
-	v.publishedAt = v.now
+	if v.leaseStart = v.now; v.contactedAt != 0 && v.hasSeveralPartners() {
+		v.leaseStart = v.contactedAt
+	}
+}
+
+// hasSeveralPartners reports whether two other nodes may acknowledge a write without this one.
+func (v *prover) hasSeveralPartners() bool {
+	partnerCount := len(v.sessions.peers)
+	if v.sessions.find(v.options.Self) != nil {
+		partnerCount--
+	}
+	return partnerCount >= 2
+}
+
+// recordContact takes the header of each message from another node. An idle node ticks too rarely to renew its lease in time.
+func (v *prover) recordContact(header *header) {
+	if header.receiverIncarnation != v.incarnation || v.now-header.echo > maxContactEchoAge {
+		return
+	}
+	if v.contactedAt = v.now; v.isIdle() && v.now > v.leaseStart+TickInterval {
+		v.publishFreshness()
+	}
 }
 
 // applyRequiredProof returns the proof to publish instead of proof, and records whether the replica is then current.

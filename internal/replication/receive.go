@@ -46,7 +46,11 @@ func (r *receiver) Receive(now time.Duration, from shardmap.NodeID, body []byte)
 	if isAhead {
 		r.actions.Refresh = from
 	}
-	switch peer := r.sessions.find(from); {
+	peer := r.sessions.find(from)
+	if peer != nil && from != r.options.Self {
+		r.prover.recordContact(&received.header)
+	}
+	switch {
 	case peer == nil && (isAhead || received.epoch == r.shardMap.Epoch):
 	case isAhead:
 		peer.holdMessage(body)

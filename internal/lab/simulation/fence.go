@@ -49,10 +49,12 @@ func (p *process) finishFence(fence *replication.Fence) {
 }
 
 // expectVisibility runs when r acknowledges an immediate op. From then on no node of r's region may serve its shard as current without it,
-// whichever shard map that node has. That is not promised for a node that runs, but that neither r nor its witnesses may have reached.
+// whichever shard map that node has. That is not promised for a node that runs, but that neither r nor its witnesses may have reached
+// although another node does.
 func (r *router) expectVisibility(op *op) {
 	for _, home := range r.world.nodes {
-		if home.region != r.host.region || r.isCutOffFrom(home) || r.isCutOffWithoutWitness(home) {
+		mayBeUnfenced := r.isCutOffFrom(home) && !r.isIsolated(home) || r.isCutOffWithoutWitness(home)
+		if home.region != r.host.region || mayBeUnfenced {
 			continue
 		}
 		home.visibleOps = append(home.visibleOps, op)
@@ -71,6 +73,15 @@ func (r *router) expectVisibility(op *op) {
 func (r *router) isCutOffFrom(peer *node) bool {
 	w := r.world
 	return w.now < max(w.lastLossAt[r.host.index][peer.index], w.lastLossAt[peer.index][r.host.index])+lossMemoryTime
+}
+
+// isIsolated reports whether peer has no link to any other node, nor to r, while no message is delayed.
+func (r *router) isIsolated(peer *node) bool {
+	network := &r.world.network
+	hasLink := func(other *node) bool {
+		return other != peer && !(network.isBlocked(other.endpoint, peer.endpoint) && network.isBlocked(peer.endpoint, other.endpoint))
+	}
+	return peer != r.host && network.faultRate == 0 && !slices.ContainsFunc(r.world.nodes, hasLink)
 }
 
 // checkVisibility runs whenever a query could read the process: at an acknowledgement, and before and after each of its steps.
