@@ -39,9 +39,21 @@ The first row ran first, while top tiers may still have been loading, which over
 
 "Reuse the goroutines of a mirror's pulls" took the pulls and the growth of stacks from 5.1, 4.8 and 4.5% of a node to 3.9, 4.3 and 4.2%, on six busy cores. The next commit removes it.
 
+## Result
+
+Three alternating runs of 6 s on 32 quiet cores, with 400,000 items. The second commit also has other changes. Every answer was good in its runs.
+
+| | Write p99 in the worst region, ms | Router + storage cores | Good/s per core |
+|---|---|---|---|
+| `873b714b` | 189, 93, 70 | 6.1 + 12.1, 5.1 + 11.7, 4.6 + 11.5 | 660, 710, 750 |
+| `f94b1712` | 54, 54, 54 | 4.8 + 10.4, 3.9 + 9.2, 4.6 + 9.7 | 791, 917, 838 |
+
+The same pairs ran the standard workload at 60,000 queries/s, with 3 nodes a region, 500,000 items and 5 s. The `immediate` p99 was 38, 42 and 34 ms before, and 40, 48 and 35 after, so its earlier 76 ms did not recur in either.
+Five of those runs passed every gate. In the one with 48 ms, region b's writes were slow throughout and 1,137 queries were refused. That was not traced.
+
 ## What stands in the way
 
-**The gate of 32 ms is missed, and so is 1.3 times 0.3.0 per core at this rate:** rounds give about 830 good answers a second for each core, where 0.3.0 gave 778 on another host.
+**The gate of 32 ms is missed, and so is 1.3 times 0.3.0 per core at this rate:** 0.3.0 gave 778 good answers a second for each core, on another host. The best rate was not searched.
 The round trip, a commit and a round take 22 ms, and a batch's slowest node must do its seven wakeups in the other 10.
 A node without rounds switches context 940 times a second, and its profile is flat: sockets and their handlers 31%, the scheduler 17%, commits 13%, applying 7%, the viewer copy 5%, top tiers 4%.
 Only [logging a whole batch on a few nodes](write-classes.md#options) would remove most of those wakeups.
