@@ -138,9 +138,8 @@ def check_rolling_upgrade(old: Path, new: Path, directory: Path) -> None:
         time.sleep(3)
         run_command(old, "backup", directory / "rolling-backup", "--url", url)
         cluster.install_binary(new)
-        nodes = [node["id"] for node in cluster.list_nodes()]
-        random.Random(1).shuffle(nodes)
-        for node in nodes:
+        nodes = sorted(cluster.list_nodes(), key=lambda node: "router" not in node["roles"])
+        for node in (node["id"] for node in nodes):
             run_command(new, "node", "safe-to-stop", node, "--wait", "2m", "--url", url)
             load.set_stage(f"restart of {node}")
             cluster.run_local("stop", node)
