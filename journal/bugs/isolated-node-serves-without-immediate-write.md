@@ -19,6 +19,8 @@ is stale before its partners stop pushing entries to it. A node with a single pa
 The other option was for each router to distrust a node after a silence. Every path of a read, the top tier and the readers would have needed that rule, and a router that starts during the silence would not know of it.
 
 A node that hears no partner is now stale after 750 ms instead of 5 s, and for about 1 s after the heal. Its shards are then read from another region.
+An idle node has 250 ms to spare between a heartbeat and the end of its lease. With one of its two partners dead and 5% of the packets lost, 20 of 934 answers named its shards stale, and none before.
+With either fault alone, or with two nodes a region, none did.
 
 ## Test
 

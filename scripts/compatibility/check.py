@@ -21,7 +21,21 @@ from stored import check_stored_data
 ROOT = Path(__file__).resolve().parents[2]
 RELEASES = {"0.1.0": "9d24a50", "0.2.0": "5e376a5", "0.3.0": "88cf0e3"}
 PREVIOUS_RELEASE = "0.3.0"
-CLIENT_PACKAGES = ["./clients/python", "./internal/lab/conformance", "./internal/cli", "./internal/cli/importer"]
+CLIENT_PACKAGES = [
+    "./clients/python",
+    "./internal/lab/conformance",
+    "./internal/cli",
+    "./internal/cli/importer",
+    "./internal/storagenode/backup",
+]
+TEST_EDITS = {
+    "internal/lab/localcluster/clustertest/clustertest.go": (
+        "Binary = BuildBinary(t)",
+        'Binary = os.Getenv("FEEDDB_SERVER_BINARY")',
+    ),
+    # The test's example of an unknown field type has become a valid one.
+    "internal/lab/conformance/write_test.go": ('vector"', 'matrix"'),
+}
 
 
 def build_release(directory: Path, version: str) -> Path:
@@ -36,8 +50,8 @@ def build_release(directory: Path, version: str) -> Path:
 
 def check_clients(source: Path, new: Path) -> None:
     """Runs a release's own tests of its clients and commands, with new as the executable of their clusters."""
-    path = source / "internal/lab/localcluster/clustertest/clustertest.go"
-    path.write_text(path.read_text().replace("Binary = BuildBinary(t)", 'Binary = os.Getenv("FEEDDB_SERVER_BINARY")'))
+    for path, (old_text, new_text) in TEST_EDITS.items():
+        (source / path).write_text((source / path).read_text().replace(old_text, new_text))
     os.environ["FEEDDB_SERVER_BINARY"] = str(new)
     output = run_command("go", "test", "-p=2", "-count=1", "-v", *CLIENT_PACKAGES, directory=source)
     print(dict(Counter(line.split()[1] for line in output.splitlines() if line.lstrip().startswith("--- "))))

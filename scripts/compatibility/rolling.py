@@ -26,7 +26,7 @@ SCHEMAS: dict[str, Json] = {
 
 
 class Writer:
-    """In each round it changes one item and hides another from a viewer, and then reads both through a router of its region."""
+    """Each round changes one item, hides another from a viewer, and reads both through a router of the region."""
 
     def __init__(self, cluster: Cluster, region: str, number: int) -> None:
         self.name, self.random = f"{region}{number}", random.Random(f"{region}{number}")
@@ -73,7 +73,7 @@ class Writer:
         rounds = {hit["id"]: hit["fields"]["round"] for hit in answer["hits"]}
         named = answer["missing_shards"] + answer["stale_shards"] + answer.get("remote_shards", [])
         # An id's shard does not depend on its collection, and each viewer has the id of an item.
-        is_item_visible = rounds.get(item) == number or self.shards[viewer] in named and item not in rounds
+        is_item_visible = rounds.get(item) == number or (self.shards[viewer] in named and item not in rounds)
         for kind, entity_id, is_visible in [("item", item, is_item_visible), ("hide", viewer, hidden not in rounds)]:
             outcome = "visible" if is_visible else "named" if self.shards[entity_id] in named else "missed"
             self.counts[f"{kind}s {outcome}"] += 1

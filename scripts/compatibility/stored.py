@@ -99,7 +99,11 @@ class Dataset:
 
 def check_stored_data(old: Path, new: Path, directory: Path) -> None:
     """The old cluster is killed in a split, so its directories hold checkpoints, logs and unmerged ops."""
-    dataset, data_directory, backup_directory = Dataset(), directory / f"{old.name}-data", directory / f"{old.name}-backup"
+    dataset, data_directory, backup_directory = (
+        Dataset(),
+        directory / f"{old.name}-data",
+        directory / f"{old.name}-backup",
+    )
     with start_cluster(old, data_directory, *FLAGS) as cluster:
         cluster.connect("a").call_until_complete("PUT", "/v1/collections/items", SCHEMA)
         dataset.write_stage(cluster, "a")
