@@ -41,6 +41,8 @@ type Options struct {
 	// once for every 256 bytes. The default and maximum is 8,388,608; lower values
 	// make searches open more segments.
 	MaxSegmentEntities int
+	// MaxHeadEntries is the head.Cache.TotalLengthLimit of each rank profile.
+	MaxHeadEntries int
 	// HasFewWriters saves about 3 MiB in a small index. More than a few concurrent writers then wait for each other.
 	HasFewWriters bool
 	// IsLookupOnly omits the rankings, for an index whose entities are only read by id. A search then scans all entities.
@@ -61,6 +63,7 @@ type Index struct {
 	isRetired atomic.Bool
 
 	isLookupOnly      bool
+	maxHeadEntries    int
 	shardRemovalCount atomic.Uint64
 	longScanCount     atomic.Int32
 
@@ -105,7 +108,7 @@ func newUnranked(collection *schema.Collection, options Options, fieldCounts []i
 	}
 	index := &Index{store: entity.NewStore(collection.Fields, shard.Hasher{Secret: options.Secret, ShardCount: options.ShardCount}, options.ScratchDirectory, fieldCounts...), collection: collection}
 	index.rankings = ranking.NewGroup(cmp.Or(options.MaxSegmentEntities, segment.MaxLength))
-	index.liveHeads, index.isLookupOnly = options.LiveHeads, options.IsLookupOnly
+	index.liveHeads, index.isLookupOnly, index.maxHeadEntries = options.LiveHeads, options.IsLookupOnly, options.MaxHeadEntries
 	index.rankings.SetFuzzyFields(collection.FuzzyFields)
 	index.profiles.Store(new([]*indexedProfile))
 	index.mutex.Lock()

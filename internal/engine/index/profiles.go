@@ -226,7 +226,7 @@ func (x *Index) addProfiles(inBackground bool) {
 
 // addProfile makes writers use a new ranking, which lacks the existing entities.
 func (x *Index) addProfile(definition schema.RankProfile) *indexedProfile {
-	added := &indexedProfile{Ranking: ranking.New(x.store, definition, x.rankings)}
+	added := &indexedProfile{Ranking: ranking.New(x.store, definition, x.rankings), heads: head.Cache{TotalLengthLimit: x.maxHeadEntries}}
 	added.liveHeads = livehead.NewSet(x.store, added.Ranking, x.liveHeads)
 	added.BeforePublish = func(view *ranking.View) {
 		added.heads.PrepareHeads(func(definition *head.Definition, length int) *head.Head {

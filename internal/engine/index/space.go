@@ -3,6 +3,7 @@ package index
 import (
 	"slices"
 
+	"github.com/feeddb/feeddb/internal/engine/index/head"
 	"github.com/feeddb/feeddb/internal/engine/index/segment"
 	"github.com/feeddb/feeddb/internal/engine/text"
 	"github.com/feeddb/feeddb/internal/model/decay"
@@ -35,6 +36,13 @@ func EstimateIndexBytes(collection *schema.Collection, value schema.Value) (inde
 // EstimateEmptyBytes returns about the memory of an index of collection without entities.
 func EstimateEmptyBytes(collection *schema.Collection) int {
 	return emptyStoreBytes + emptyRankingBytes*len(listDefinitions(collection))
+}
+
+// ComputeMaxHeadEntries returns the Options.MaxHeadEntries at which the heads of one rank profile, with about 500 bytes
+// an entry, take a sixteenth of memoryLimitBytes. It returns 0 for 0.
+func ComputeMaxHeadEntries(memoryLimitBytes int64) int {
+	const limitBytesPerEntry = 8 << 10
+	return int(min(memoryLimitBytes/limitBytesPerEntry, head.MaxTotalLength))
 }
 
 // ComputeMaxSegmentEntities returns the Options.MaxSegmentEntities at which the largest compaction, of entities that

@@ -132,6 +132,7 @@ func (c *collectionSet) buildIndexOptions(catalog *schema.Catalog) index.Options
 	return index.Options{
 		ShardCount: c.options.ShardCount, Secret: catalog.Secret, ScratchDirectory: c.selectScratchDirectory(),
 		MaxSegmentEntities: index.ComputeMaxSegmentEntities(c.options.MemoryLimitBytes), IsLookupOnly: c.options.IsPartial,
+		MaxHeadEntries: index.ComputeMaxHeadEntries(c.options.MemoryLimitBytes),
 	}
 }
 

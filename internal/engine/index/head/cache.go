@@ -2,6 +2,7 @@ package head
 
 import (
 	"bytes"
+	"cmp"
 	"hash/maphash"
 	"sync/atomic"
 
@@ -15,11 +16,11 @@ const (
 	minLength = 1000
 	maxLength = 64_000
 	// A search with a similarity reads thousands of entries, and takes milliseconds until its head has those.
-	// So such a head starts at firstVectorLength, and outlasts vectorIdleFactor times as long a pause.
+	// So such a head starts at firstVectorLength, and outlasts vectorIdleFactor times as long a pause, unless the cache is full.
 	firstVectorLength = 16_000
 	vectorIdleFactor  = 16
-	// maxTotalLength is the length of all heads of a cache from which none grows.
-	maxTotalLength = 1 << 18
+	// MaxTotalLength is the default and the highest Cache.TotalLengthLimit.
+	MaxTotalLength = 1 << 18
 	// entryNanoseconds is the cost of building an entry.
 	entryNanoseconds = 800
 	// maxCreditedBuilds is the number of builds for which earlier searches can pay in advance. A compaction often follows
@@ -36,13 +37,16 @@ const (
 
 	cacheCapacity = 128
 	maxProbes     = 8
-	// A definition is evicted after this many calls of Maintain without a search; after 2 if it has no head.
-	maxIdleCount = 20
+	// A definition is evicted after this many calls of Maintain without a search, if it has a head and if it has none.
+	maxIdleCount, maxUnbuiltIdleCount = 20, 2
 )
 
 // Cache is a lock-free hash table of the definitions that recent searches of one ranking have used.
 // The zero value is ready.
 type Cache struct {
+	// TotalLengthLimit is the length of all heads from which none grows. It is set before the first use.
+	TotalLengthLimit int
+
 	entries     [cacheCapacity]atomic.Pointer[CacheEntry]
 	totalLength atomic.Int64
 }
@@ -89,21 +93,36 @@ func (c *Cache) FindEntry(definition *Definition) *CacheEntry {
 	}
 	if vacant != nil {
 		added := &CacheEntry{key: bytes.Clone(key), cache: c, Definition: definition.Clone()}
-		if added.length.Store(minLength); definition.HasVectorField && added.mayGrow() {
-			added.resize(firstVectorLength)
-		}
-		if vacant.CompareAndSwap(nil, added) {
+		if added.length.Store(minLength); vacant.CompareAndSwap(nil, added) {
 			return added
 		}
 	}
 	return nil
 }
 
-func (d *Definition) getMaxIdleCount() int32 {
-	if d.HasVectorField {
+func (c *Cache) isFull() bool {
+	return c.totalLength.Load() >= int64(cmp.Or(c.TotalLengthLimit, MaxTotalLength))
+}
+
+func (e *CacheEntry) getMaxIdleCount() int32 {
+	switch {
+	case e.head.Load() == nil:
+		return maxUnbuiltIdleCount
+	case e.Definition.HasVectorField && !e.cache.isFull():
 		return vectorIdleFactor * maxIdleCount
 	}
 	return maxIdleCount
+}
+
+// measureLength returns the length of the entry's head, also if that is only prepared or being built.
+func (e *CacheEntry) measureLength() int {
+	if head := cmp.Or(e.prepared.Load(), e.head.Load()); head != nil {
+		return len(head.Base.Entries)
+	}
+	if e.isClaimed.Load() {
+		return int(e.length.Load())
+	}
+	return 0
 }
 
 // Maintain evicts unused definitions. The owner calls it a few times a second.
@@ -114,10 +133,10 @@ func (c *Cache) Maintain() {
 		if entry == nil {
 			continue
 		}
-		if head, idleCount := entry.head.Load(), entry.idleCount.Add(1); idleCount > entry.Definition.getMaxIdleCount() || (head == nil && idleCount > 2) {
+		if entry.idleCount.Add(1) > entry.getMaxIdleCount() {
 			c.entries[index].Store(nil)
-		} else if head != nil {
-			totalLength += len(head.Base.Entries)
+		} else {
+			totalLength += entry.measureLength()
 		}
 	}
 	c.totalLength.Store(int64(totalLength))
@@ -204,8 +223,10 @@ func (e *CacheEntry) RecordMiss(view *ranking.View) (length int) {
 // chooseLength returns the length of a build that new segments require, and charges its second half to savedCost.
 func (e *CacheEntry) chooseLength() int {
 	length := e.length.Load()
-	halfCost := length / 2 * entryNanoseconds
+	halfCost, isFirstBuild := length/2*entryNanoseconds, e.head.Load() == nil && e.prepared.Load() == nil
 	switch balance := e.savedCost.Load() - halfCost; {
+	case isFirstBuild && e.Definition.HasVectorField && e.mayGrow():
+		return e.resize(firstVectorLength)
 	case e.overflowCost.Load() >= 2*halfCost && e.mayGrow() && !e.isClaimed.Load():
 		return e.resize(2 * length)
 	case balance < 0:
@@ -217,7 +238,7 @@ func (e *CacheEntry) chooseLength() int {
 }
 
 func (e *CacheEntry) mayGrow() bool {
-	return e.length.Load() < maxLength && e.cache.totalLength.Load() < maxTotalLength
+	return e.length.Load() < maxLength && !e.cache.isFull()
 }
 
 // resize sets and returns the length, whose second half gets the credit for one build.

@@ -3,6 +3,9 @@ package head
 import (
 	"slices"
 	"testing"
+
+	"github.com/feeddb/feeddb/internal/engine/index/ranking"
+	"github.com/feeddb/feeddb/internal/model/schema"
 )
 
 // listPreparedLengths returns the length of each head that count consecutive calls of PrepareHeads build.
@@ -54,5 +57,58 @@ func TestHeadShrinksOnceItsSecondHalfSavesNothing(t *testing.T) {
 	}
 	if lengths[len(lengths)-1] != minLength {
 		t.Errorf("lengths = %v, expected them to end with %d", lengths, minLength)
+	}
+}
+
+func newVectorDefinition(number int) *Definition {
+	return &Definition{SourceFields: []schema.FieldID{schema.FieldID(number)}, HasVectorField: true}
+}
+
+// searchUntilBuilt has entry's first head built, and returns its length.
+func searchUntilBuilt(entry *CacheEntry) (length int) {
+	for length == 0 {
+		length = entry.RecordMiss(new(ranking.View))
+	}
+	entry.FinishBuild(&Head{Base: Run{Entries: make([]Entry, length)}})
+	return length
+}
+
+func TestHeadsWithVectorsStartLongOnlyWithinTheLimit(t *testing.T) {
+	const limit = 3 * firstVectorLength
+	cache := Cache{TotalLengthLimit: limit}
+	var entries []*CacheEntry
+	for number := range maxProbes {
+		for _, earlier := range entries {
+			cache.FindEntry(&earlier.Definition)
+		}
+		entries = append(entries, cache.FindEntry(newVectorDefinition(number)))
+		cache.Maintain()
+	}
+	var lengths []int
+	for _, entry := range entries {
+		lengths = append(lengths, searchUntilBuilt(entry))
+	}
+	if longCount := slices.Index(lengths, minLength); longCount < 3 || longCount > 4 {
+		t.Errorf("lengths = %v, expected %d until their sum reaches %d, and then %d", lengths, firstVectorLength, limit, minLength)
+	}
+}
+
+func TestIdleHeadsWithVectorsAreKeptOnlyWhileOthersCanGrow(t *testing.T) {
+	for _, testCase := range []struct {
+		limit  int
+		isKept bool
+	}{{2 * firstVectorLength, true}, {firstVectorLength, false}} {
+		cache := Cache{TotalLengthLimit: testCase.limit}
+		entry := cache.FindEntry(newVectorDefinition(1))
+		searchUntilBuilt(entry)
+		for range 2 * maxIdleCount {
+			cache.Maintain()
+		}
+		if isKept := cache.FindEntry(&entry.Definition) == entry; isKept != testCase.isKept {
+			t.Errorf("limit %d: the idle head is kept: %t, expected %t", testCase.limit, isKept, testCase.isKept)
+		}
+		if length := cache.FindEntry(creatorDefinition).AddOverflowCost(new(Head), 1e9); length != 2*minLength {
+			t.Errorf("limit %d: another head grows to %d entries, expected %d", testCase.limit, length, 2*minLength)
+		}
 	}
 }
