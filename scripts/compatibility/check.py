@@ -27,6 +27,8 @@ CLIENT_PACKAGES = [
     "./internal/cli",
     "./internal/cli/importer",
     "./internal/storagenode/backup",
+    "./internal/server",
+    "./examples/nats",
 ]
 TEST_EDITS = {
     "internal/lab/localcluster/clustertest/clustertest.go": (
