@@ -10,7 +10,7 @@ import (
 )
 
 // A count is a read of its own, after that of the page and in the time that the page has left. So it can change neither hits
-// nor coverage, and it knows which shards the answer has. Whatever it cannot get from them makes the count a lower bound.
+// nor missing or stale shards, and it knows which shards the answer has. Whatever it cannot get from them makes the count a lower bound.
 
 // hasAllMatches reports, before the page steps, whether the hits are all matches of the shards that are not missing.
 func (a *Answer) hasAllMatches() bool {
@@ -51,6 +51,7 @@ func (a *Answer) readTotal(shardCount int, arrival time.Time) (total query.Total
 	for report, merged := range counting.gather.Reports {
 		total.AddReport(report, merged.Subtract(unusable))
 	}
+	a.Remote = a.Remote.Union(counting.Remote.Subtract(unusable))
 	total.IsIncomplete = total.IsIncomplete || !unusable.IsEmpty()
 	return total
 }
