@@ -327,6 +327,40 @@ func TestRecallOfAFilterThatRejectsTheFirstRanks(t *testing.T) {
 	f.checkRecall(recallCase{"top", 11, 20, 0})
 }
 
+// The lists of the small segments have the highest base scores, and few of their entries pass the filter.
+func TestRecallOfUnpopularItemsBesideSegmentsOfPopularOnes(t *testing.T) {
+	t.Parallel()
+	const itemCount, centerCount = 200_000, 200
+	set, random := drawVectorSet(itemCount, 40+centerCount, false), rand.New(rand.NewPCG(1, 1))
+	centers := set.targets[:centerCount]
+	set.targets = set.targets[centerCount:]
+	for _, numbers := range centers {
+		for index := range numbers {
+			numbers[index] = float32(random.NormFloat64())
+		}
+	}
+	for _, numbers := range slices.Concat(set.items, set.targets) {
+		for index, component := range centers[random.IntN(centerCount)] {
+			numbers[index] = component + 0.6*float32(random.NormFloat64())
+		}
+	}
+	for number := range set.views {
+		set.views[number] = int64(math.Pow(random.Float64(), -1.6))
+	}
+	f := newRecallFixture(t, set, Options{})
+	for number := 0; number < itemCount; number += 2 {
+		if set.views[number] > 12 {
+			f.putItemWithLanguage(number, set.items[number], "changed")
+		}
+	}
+	for _, maxViews := range []int64{86, 200} {
+		f.adjustPlan = func(plan *query.Plan) {
+			plan.Filters = []query.Condition{{Operator: query.OperatorRange, Field: f.findField("views"), Maximum: query.IntegerKey(maxViews)}}
+		}
+		f.checkRecall(recallCase{"top", 2, 20, 0})
+	}
+}
+
 func TestRecallOfASingleHit(t *testing.T) {
 	t.Parallel()
 	f := newRecallFixture(t, drawVectorSet(45_000, 200, false), Options{})

@@ -159,8 +159,9 @@ func (s *approximator) searchInvertedFiles() {
 	}
 	s.head, s.memtableStart, s.files.unreadBound = nil, 0, math.Inf(1)
 	s.resetTraversal()
+	maxListBound := s.findMaxListBound()
 	for _, target := range s.view.Segments {
-		if target.Bound(0)+s.files.boost >= s.top.threshold && !s.addAllLists(target) {
+		if target.Bound(0)+s.files.boost >= s.top.threshold && !s.addAllLists(target, maxListBound) {
 			s.queueTask(task{plan: s.newPlan(target, 0), boost: s.sources.maxBoost}, 0)
 		}
 	}
@@ -172,8 +173,18 @@ func (s *approximator) searchInvertedFiles() {
 	}
 }
 
+// findMaxListBound returns the highest base score that counts in the priority of a list. Under a filter that rejects the first ranks,
+// the lists of popular entities promise no more than usual ones. They would be read first, add nothing, and so end the search.
+func (s *approximator) findMaxListBound() float64 {
+	if !slices.ContainsFunc(s.rowFilters, s.rejectsFirstRanks) {
+		return math.Inf(1)
+	}
+	largest := slices.MaxFunc(s.view.Segments, func(a, b *ranking.Segment) int { return a.Len() - b.Len() })
+	return largest.Bound(uint32(largest.Len() / 2))
+}
+
 // addAllLists returns false if a segment has no file, or if reading the rows of all its matches costs less.
-func (s *approximator) addAllLists(target *ranking.Segment) (isCovered bool) {
+func (s *approximator) addAllLists(target *ranking.Segment, maxListBound float64) (isCovered bool) {
 	scan := s.newFileScan(target)
 	if scan == nil {
 		return false
@@ -184,14 +195,14 @@ func (s *approximator) addAllLists(target *ranking.Segment) (isCovered bool) {
 	if isScanCheaper(target.Len()*codeNanoseconds/2, scan.plan.matchRate*float64(target.Len())) {
 		return false
 	}
-	s.files.lists = scan.appendLists(s.files.lists, s.similarity.weight, uint32(s.files.scans.usedCount-1))
+	s.files.lists = scan.appendLists(s.files.lists, s.similarity.weight, maxListBound, uint32(s.files.scans.usedCount-1))
 	return true
 }
 
 // appendLists appends each list that has entries, with its best score as the priority.
 //
 //go:noinline
-func (scan *fileScan) appendLists(lists []candidate, weight float64, scanIndex uint32) []candidate {
+func (scan *fileScan) appendLists(lists []candidate, weight, maxBound float64, scanIndex uint32) []candidate {
 	target, count := scan.plan.segment, len(lists)
 	bound := target.Bound(0)
 	isFlat := bound == target.Bound(uint32(target.Len()-1))
@@ -201,7 +212,7 @@ func (scan *fileScan) appendLists(lists []candidate, weight float64, scanIndex u
 		if !isFlat {
 			bound = target.Bound(list.MiddleRank)
 		}
-		lists[count] = candidate{bound + weight*float64(scan.EstimateBestCosine(index)), uint32(index), scanIndex}
+		lists[count] = candidate{min(bound, maxBound) + weight*float64(scan.EstimateBestCosine(index)), uint32(index), scanIndex}
 		count += toInt(list.Length > 0)
 	}
 	return lists[:count]
