@@ -106,3 +106,16 @@ No part of it exceeds a third: the head's scan and the rows take that each, and 
 | This one | 99.78% | 0 | 92% | 1.38 | 0.999 | Eventual writes |
 
 Twice the vectors at 500 queries/s saturated the three cores, and under half of the answers were good. Neither scenario has run on a machine of its own, on a dense node, or with 10 million items.
+
+## Deep pages
+
+A tester compared deep pages with exact ones, on one node with 400,000 vectors in 300 clusters. Each figure is the mean recall of about eight pages of 20 hits, with `page_after` at an exact position.
+
+| Earlier hits | Weight 4 | 10 | 40 | 1,000 |
+|---|---|---|---|---|
+| 200 | 1.00 | 0.99 | 0.99 | 0.94 |
+| 1,000 | 1.00 | 0.80 | 0.99 | 0.97 |
+| 3,000 | 0.62 | 0.38 | 0.21 | 0.94 |
+
+With a cursor, the items that a search misses stay the best remaining ones, and from 1,500 to 2,000 earlier hits on, many pages had none of the exact hits.
+The cause was not traced. Probably the target's cluster is used up, and the further hits are spread over so many lists that the nearest ones add none, which ends the search. A proof for each deep page would scan all vectors.
