@@ -135,7 +135,7 @@ func (r *Router) Write(batch *request.Batch, caller Caller) (routing.WriteResult
 	}
 	state.write.Begin(r.tracker, batch, now)
 	if !r.acceptsWriteFrames() {
-		state.write.SkipFences()
+		state.write.AllowOldNodes()
 	}
 	state.write.JoinRounds(activeCount.Add(1) > 1)
 	defer activeCount.Add(-1)

@@ -94,7 +94,7 @@ func (r *Router) sendFrame(frame *routing.WriteFrame) {
 	}
 	r.Transport.GoAt(frame.SendAt, frame.Peer.ID, transport.ClassWrite, method, body, writeCallTimeout, func(reply []byte, err error) {
 		defer transport.Release(reply)
-		if isDisconnect(err) {
+		if mayBeUnknownMethod := frame.FenceMethod != 0 && !r.acceptsWriteFrames(); isDisconnect(err) && !mayBeUnknownMethod {
 			r.tracker.ObserveDisconnect(frame.Peer, time.Now())
 		}
 		switch {

@@ -141,8 +141,9 @@ def check_rolling_upgrade(old: Path, new: Path, directory: Path) -> None:
         nodes = sorted(cluster.list_nodes(), key=lambda node: "router" not in node["roles"])
         for node in (node["id"] for node in nodes):
             run_command(new, "node", "safe-to-stop", node, "--wait", "2m", "--url", url)
-            load.set_stage(f"restart of {node}")
+            load.set_stage(f"stop of {node}")
             cluster.run_local("stop", node)
+            load.set_stage(f"start of {node}")
             cluster.run_local("restart", node)
         wait_until("the leader raises the op format", cluster.has_raised_op_format)
         load.set_stage("op format 4")

@@ -68,7 +68,7 @@ type Write struct {
 	mayBeLogged    []bool // Indexed like ops: some attempt had an unknown outcome.
 	deferredOps    []int  // Indexes of the ops to route again at retryAt.
 	retryAt        time.Time
-	skipsFences    bool
+	allowsOldNodes bool
 	opsAwaitingMap []unfencedOps
 	result         WriteResult
 	request        storageapi.WriteRequest // Reused by buildRequest.

@@ -256,6 +256,28 @@ func TestFenceAtCutOffNodeGoesThroughWitness(t *testing.T) {
 	}
 }
 
+func TestRefusedFenceOfAnUpgradeIsRepeatedForALease(t *testing.T) {
+	m := newModel(t, 1, threeNodes, nearRoundTrips)
+	var write Write
+	start := m.now
+	write.Begin(m.tracker, &request.Batch{Ops: []request.Op{{}}}, start)
+	write.AllowOldNodes()
+	write.Advance(m.now)
+	write.HandleFailure(0, FailureNotSent, m.now)
+	write.Advance(m.now)
+	write.HandleReply(1, &storageapi.WriteReply{Timestamp: 1}, m.now)
+	for calls, _ := m.advanceUntilCall(&write, time.Second); len(calls) > 0; calls, _ = m.advanceUntilCall(&write, time.Second) {
+		if call := calls[0]; call.Peer.ID != "a000" || call.fence == nil || call.fence.witness != nil {
+			t.Fatalf("call %+v, expected a direct fence to a000", call)
+		}
+		write.HandleFailure(calls[0].Index, FailureNotSent, m.now)
+	}
+	elapsed, failures := m.now.Sub(start), write.Finish().Failures
+	if elapsed <= storageapi.ServingLease || elapsed > time.Second || len(failures) > 0 {
+		t.Errorf("the write has ended after %v with the failures %v, expected none, just after %v", elapsed, failures, storageapi.ServingLease)
+	}
+}
+
 func TestWriteWaitsForTheMapOfItsOriginAndFencesTheNextReplica(t *testing.T) {
 	m := newModel(t, 1, threeNodes, nearRoundTrips)
 	var write Write

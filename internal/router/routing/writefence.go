@@ -53,8 +53,10 @@ func (f *fence) encodeCall(target *Peer, buffer []byte) (callee *Peer, method ui
 	return f.witness, storageapi.MethodForward, request.AppendTo(buffer)
 }
 
-// SkipFences, directly after Begin, is for an upgrade from 0.3.0, whose nodes do not know them.
-func (w *Write) SkipFences() { w.skipsFences = true }
+// AllowOldNodes, directly after Begin, is for an upgrade from 0.3.0, whose nodes refuse fences and are no witnesses.
+// One that is stopping feeds the top tiers for 600 ms after writes have left it. So a refused fence is repeated until
+// its node is unreachable, for at most a lease, and the silence that this router sees ends a fence.
+func (w *Write) AllowOldNodes() { w.allowsOldNodes = true }
 
 // FindNewerMapSource returns a node whose shard map the batch waits for, if there is one.
 func (w *Write) FindNewerMapSource() (_ shardmap.NodeID, found bool) {
@@ -69,7 +71,7 @@ func (w *Write) addFences(index int, reply *storageapi.WriteReply, now time.Time
 	call := &w.calls[index]
 	hasNeverMoved, isAtHome := reply.LayoutEpoch == 0, call.roundTrip == 0
 	isVisible := hasNeverMoved && isAtHome && reply.ViewerCopy != storageapi.ViewerCopyUnconfirmed
-	if w.batch.IsEventual || w.skipsFences || isVisible {
+	if w.batch.IsEventual || isVisible {
 		return
 	}
 	ops := unfencedOps{call.Peer, call.OpIndexes, reply.ViewerCopy, reply.LayoutEpoch}
@@ -151,6 +153,10 @@ func (w *Write) handleFenceReply(call *WriteCall, reply *storageapi.WriteReply, 
 	defer w.tracker.mutex.Unlock()
 	mayHaveReaders := !call.fence.isForCopy && len(call.Peer.copies) > 1
 	switch failure := reply.Failures[0]; {
+	case w.allowsOldNodes:
+		if call.Peer.isUnreachable || now.Sub(w.start) > storageapi.ServingLease {
+			w.endCall(call)
+		}
 	case failure.Unknown, !call.Peer.isUnreachable, mayHaveReaders, call.Peer.indirect.findWitness(now) != nil:
 	case failure == storageapi.FailureTargetDown:
 		w.endCall(call)
@@ -170,8 +176,9 @@ func (w *Write) checkFence(index int, now time.Time) {
 	w.tracker.mutex.Lock()
 	defer w.tracker.mutex.Unlock()
 	call.Peer.hastenProbe(now)
+	isSilent := call.Peer.hasExpiredLease(now) || w.allowsOldNodes && call.Peer.hasBeenSilentFor(minFenceSilence, now)
 	switch witness := call.Peer.indirect.findWitness(now); {
-	case call.Peer.hasExpiredLease(now) && !w.tracker.wasPaused(now):
+	case isSilent && !w.tracker.wasPaused(now):
 		w.endCall(call)
 	case now.Sub(w.start) > maxFenceAge:
 		w.failCall(call, api.CodeOutcomeUnknown)
