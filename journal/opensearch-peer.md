@@ -26,6 +26,19 @@ OpenSearch 3.5.0 with a heap of 3 GiB, 1 million items. Three alternating runs o
 By the medians, feeddb answers 10.7 and 8.6 times as many per core as the cheaper configuration. Its worst run against OpenSearch's best gives 7.2 and 7.9.
 Queries without updates were not measured, so these figures do not say how much of the gap comes from writes.
 
+### Repeated before the release
+
+The same setup, after the scan of fuzzy words and the compact vocabulary, with seven minutes of warmup. The machine had a load of 40 to 60.
+
+| System | Autocomplete, µs | Typos, µs |
+|---|---|---|
+| feeddb | 357 (326 to 357) | 517 (501 to 518) |
+| OpenSearch, `sorted` | 2,921 (2,771 to 3,371) | 6,067 (5,454 to 10,600) |
+| OpenSearch, `scored` | 5,042 (4,554 to 5,775) | 8,242 (7,479 to 8,858) |
+
+That is 8.2 and 11.7 times by the medians, and 7.8 and 10.5 for feeddb's worst run against OpenSearch's best.
+OpenSearch's autocomplete became cheaper in each round, so a longer warmup may lower the first ratio. It was also cheaper than before, so the two tables do not show feeddb's own gain.
+
 ## A wrong first measurement
 
 The first script warmed up for 10 s a case. OpenSearch then took 12,700 µs for autocomplete, and 7,300, 6,400 and 5,200 in the next rounds, as the JVM compiled its code.

@@ -29,7 +29,7 @@ Both runs used `feeddb bench --dense --viewers 10000` with TLS, changed to run s
 In ten minutes under its share, the busy node answered 99.98% well, used 0.64 cores, and grew from 254 to 259 bytes an item. Writes had a p99 of 33 ms, or 43 for batches. A tenth of its CPU compacted the store, and as much saved an image.
 The quiet nodes each used 1.2 cores in the three minutes after the import, and `immediate` writes then had a p99 of 108 ms. Afterwards it was 0.39 cores and 19 ms.
 
-**While the killed node of the quiet run loaded its indexes, writes waited for it,** up to 6.8 s. In the second before its restart they took 93 ms. [A bug with those symptoms](bugs/loading-node-fails-immediate-writes.md) was fixed afterwards; the run was not repeated.
+**While the killed node of the quiet run loaded its indexes, writes waited for it,** up to 6.8 s. In the second before its restart they took 93 ms. [A bug with those symptoms](bugs/loading-node-fails-immediate-writes.md) was fixed afterwards. With 4 million items, in one run each, the slowest batch during the start took 7,533 ms before that fix and 81 after it.
 
 ## What stands in the way
 
