@@ -36,7 +36,9 @@ func newByteProgress(output io.Writer, description string, size int64) *byteProg
 	}
 	return &byteProgress{output: output, bar: progressbar.NewOptions64(size,
 		progressbar.OptionSetWriter(barOutput), progressbar.OptionSetDescription(description), progressbar.OptionShowBytes(true),
-		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())}
+		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish(),
+		progressbar.OptionSetSpinnerChangeInterval(0), // With an interval, a goroutine would redraw the bar without mutex.
+	)}
 }
 
 // Write counts bytes. An error of the bar, as for a file that grows, does not concern the transfer.
