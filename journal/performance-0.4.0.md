@@ -159,3 +159,33 @@ These are **single short runs** of earlier commits of this version unless stated
 | [Overload](overload-collapse.md): 8,000 queries/s on three routers that share a core, as the median of three runs | 5,350 good a second, and 630 late of 48,000 |
 | Overload: 80,000 queries/s on 32 nodes, or 120,000 on 3 | **At most 2% good.** The load generator lacks cores at those rates, and the routers had a bug |
 | [Growth](node-write-path.md#where-the-targets-stand) on one machine, at 12,000 queries/s | **1.5% good** with 128 nodes a region, whose cores are full. **28.6%** with 8 routers a region, probably still loading their top tiers |
+
+## Figures of `b5c2ce10` and `35aa0dd3`
+
+These preceded [the pacing of background work](background-work.md), and the benchmark did not yet wait for the disks after its load.
+
+### Standard workload
+
+Commit `b5c2ce10`, with 32 storage nodes a region: `RATE=30000,60000 scripts/measure-peak.sh ./feeddb --items 10000000 --warmup 8s --duration 60s`
+
+Three runs alternated with 0.3.0, under one load generator that chose routers and hedged as the clients do. The host disturbed the first two pairs, so every run is shown, and the third is the one to compare.
+The workload sends its batches as `eventual`, which takes about 80 ms longer with 32 nodes. Version 0.3.0 has no such class, and treats them as `immediate`.
+
+| Queries/s | Version | Run | Stolen cores | Good % | Good/s per core | Late | Query | `immediate` write | Batch | Router + storage cores |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 30,000 | This one | 1 | 2.7 | 86.9 | 1,452 | 20,506 | 63 | 1,170 | 1,506 | 6.6 + 11.4 |
+| | | 2 | 1.8 | 79.9 | 1,250 | 6,241 | 55 | 1,343 | 5,665 | 7.1 + 12.1 |
+| | | 3 | 0 | **99.76** | **1,971** | 257 | 30 | 149 | 308 | 5.4 + 9.8 |
+| | 0.3.0 | 1 | 1.8 | 57.6 | 843 | 221,601 | 1,346 | 119,931 | 120,127 | 7.4 + 13.1 |
+| | | 2 | 1.8 | 45.4 | 641 | 346,053 | 1,379 | 120,521 | 120,717 | 7.7 + 13.5 |
+| | | 3 | 0 | 92.6 | 1,331 | 87 | 44 | 80 | 133 | 7.5 + 13.3 |
+| 60,000 | This one | 1 | 1.2 | 17.0 | 473 | 1,641,426 | 1,024 | 3,224 | 6,386 | 8.7 + 12.9 |
+| | | 2 | 1.1 | 45.8 | 1,263 | 540,904 | 195 | 3,561 | 4,776 | 9.0 + 12.7 |
+| | | 3 | 0 | **50.5** | 1,318 | 12,526 | 56 | 3,807 | 3,531 | 9.7 + 13.3 |
+| | 0.3.0 | 1 only | 10.1 | 4.9 | 215 | 2,697,849 | 1,357 | 62,194 | 63,439 | 6.3 + 7.5 |
+
+At 30,000 queries/s, the three pairs give 1.7, 2.0 and 1.5 times the good answers per core of 0.3.0. In its two disturbed runs, 0.3.0 left ops unacknowledged.
+
+Every run of this version missed the gates on good answers, late answers and both classes of write. At 60,000 each also missed `visibility`, with delays of up to 6.6 s, and in one run a feed lacked its viewer's acknowledged write (`own_writes`, 1 of 54,578).
+**Results at the peak vary widely between hosts.** On another quiet machine, [one run](viewer-copy.md#its-cost-at-the-peak) of `35aa0dd3` was 82% good, at 2,237 good answers/s per core.
+[Where the time goes](time-table.md) has the steps of a query.

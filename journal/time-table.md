@@ -3,6 +3,43 @@
 **This is not at full size.** These runs are on one machine, where [full-size.md](full-size.md) has 2 billion on 216.
 [docs/benchmark.md](../docs/benchmark.md#where-the-time-goes) explains the tables that `feeddb bench` prints.
 
+## At the peak, with paced background work
+
+The first of three runs of `feeddb bench --items 10000000 --rate 30000,60000 --warmup 8s --duration 60s` at `54d38d2a`, with 32 storage nodes a region and TLS. These are its 60 s at 60,000 queries/s, and it is the median run. The hypervisor took 0.15 cores.
+**87.9% of the answers were good, 10.7% failed, 1.3% were incomplete, and 1,358 were late.** The servers used 22.3 cores, against a limit of about 6 ([roofline.md](roofline.md)). The last two columns are the worst run, with 72.3% good.
+
+| Step, in ms | Limit | Median | Slowest 1% | Worst run: median | Slowest 1% |
+|---|---|---|---|---|---|
+| Feed: in the load generator | 0 | 1.4 | 7.2 | 2.6 | **51** |
+| In the router's socket | 0 | **7.3** | 28 | 9.7 | 28 |
+| Until the first call | 0 | 0 | 16 | 0 | 16 |
+| Its call in transit | 0.6 | 1.8 | 6.6 | 1.8 | 7.2 |
+| The viewer's lookup on its node | 0 | 1.8 | 12 | 1.9 | 14 |
+| After the last reply | 0.1 | **8.6** | 30 | 11 | 30 |
+| In all, of 4,608 and 4,205 traced | 0.7 | 22 | 46 | 28 | 81 |
+| Search: in the router's socket | 0 | 6.9 | 29 | 9.2 | 29 |
+| On a node | 0 | 1.8 | 15 | 2.0 | 19 |
+| If scattered, of 394 and 230: until half of the replies | 0.6 | 4.1 | 19 | 4.2 | 16 |
+| Until 90% of them | 0.6 | 7.7 | 26 | 8.9 | 43 |
+| Until the last | 0.6 | **18** | **49** | 22 | 50 |
+| In all, of 748 and 570 traced | 0.7 | 22 | 51 | 25 | 79 |
+| Write: a node's part | 13 | 29 | 155 | 34 | 231 |
+| Its log commit | 0.6 | 1.7 | 28 | 2.1 | 32 |
+| `immediate` in region a, in all | 13 | 38 | 225 | 46 | 542 |
+| `eventual` in region a, in all | 13 | 138 | 401 | 163 | 559 |
+
+| Cores; in the worst run | Computing | System calls | Waiting in a run queue |
+|---|---|---|---|
+| 6 routers | 7.3; 7.5 | 2.5; 2.6 | 1.2; 1.2 |
+| 96 storage nodes | 9.9; 10.0 | 2.6; 2.6 | 61; 68 |
+| Load generator | 3.4; 3.6 | 1.5; 1.7 | 1.1; 1.6 |
+
+The machine had 3.7 cores idle and 0.2 waiting for the disk, and sent 274,000 packets a second. The top tier proved 99% of the feeds and 47% of the searches.
+The last reply was slow on its node in 254 scattered queries of 394, slow in transit in 76, and never came in 64. Five nodes accounted for 19% of them.
+
+**What stands in the way.** A median feed waits 16 of its 22 ms for its router, before the call and after the reply. Storage nodes wait for a core five times as long as they run, which sets the tails of searches and writes.
+The generator used 4.9 cores, and 5.3 in the worst run, where it has 5 of its own. Its delay there reached 51 ms at p99, which probably explains that run's 146,940 late answers; their causes were not kept.
+
 ## At the peak, on a disturbed host
 
 The first of three runs of `feeddb bench --items 10000000 --rate 30000,60000 --warmup 8s --duration 60s` at `b5c2ce10`, with 32 storage nodes a region and TLS. These are its 60 s at 60,000 queries/s. **The hypervisor took 1.2 cores.**
