@@ -2,7 +2,7 @@
 
 ## Symptom
 
-An exact count lacked an `immediate` write of its region, and the answer had no `remote_shards`. The [check of the promises](../promises-0.4.0.md) saw it once, while nodes were paused at random.
+An exact count lacked an `immediate` write of its region, and the answer had no `remote_shards`. The [check of the promises](../promises-0.4.0.md) saw three such counts, under pauses and after a restart, and none among 57,709 after the fix.
 
 ## Cause
 

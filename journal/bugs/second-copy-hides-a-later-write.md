@@ -19,6 +19,7 @@ The manual said that such answers are marked stale, which holds only once the fi
 |---|---|
 | Hedge only increments | Signals also add to sets, so few calls could be hedged. A client's resend would remain |
 | Give a hedge a short expiry, and return that as the token | The next write of each such client would wait for the clocks to pass it, and a clock that is ahead would refuse all hedges |
+| Hedge other ops than increments only to a node that has answered a probe since the overdue call was sent | It adds a round trip to those hedges, whose cost was not measured. It is the next to try: all three observed cases followed a slow `eventual` write during a cut |
 | Compare every op with the other replicas' writes first | A split would stop writes |
 
 ## Test
