@@ -123,6 +123,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The main job at full size on 0.4.0](full-size-2.md)
 - [The main job at full size, on the final design of 0.4.0](full-size-3.md)
 - [Whole nodes with 62 million items](whole-dense-node.md)
+- [An independent check of the promises of 0.4.0](promises-0.4.0.md)
+- [Upgrades, old clients and old data on 0.4.0](compatibility-0.4.0.md)
 - [The load generator for two classes of write and 2 billion items](load-generator.md)
 - [Where the time goes on 32 cores](time-table.md)
 - [Assigning cores to a local cluster](core-assignment.md)
