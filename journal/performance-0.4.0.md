@@ -189,3 +189,89 @@ At 30,000 queries/s, the three pairs give 1.7, 2.0 and 1.5 times the good answer
 Every run of this version missed the gates on good answers, late answers and both classes of write. At 60,000 each also missed `visibility`, with delays of up to 6.6 s, and in one run a feed lacked its viewer's acknowledged write (`own_writes`, 1 of 54,578).
 **Results at the peak vary widely between hosts.** On another quiet machine, [one run](viewer-copy.md#its-cost-at-the-peak) of `35aa0dd3` was 82% good, at 2,237 good answers/s per core.
 [Where the time goes](time-table.md) has the steps of a query.
+
+### Latency against load
+
+This section and the next three are from commit `35aa0dd3`, with `feeddb bench --items 1000000 --warmup 7s --duration 10s` unless stated. The benchmark asks for 60 s, and short runs on little data flatter the result.
+Cells with two figures have the median and the worst of three runs, which alternated with the other version of their table.
+
+This is one run with 32 nodes a region, and 6 s at each rate after a warm-up of 6. Refused queries count against the good share.
+
+| Queries/s | Stolen cores | Good % | Good/s per core | Late | Query | `immediate` write | Batch | Every gate |
+|---|---|---|---|---|---|---|---|---|
+| 12,000 | 0 | 100 | 1,434 | 0 | 15 | 35 | 132 | Yes |
+| 20,000 | 0 | 100 | 1,805 | 0 | 14 | 31 | 111 | Yes |
+| 30,000 | 0.2 | 99.998 | 2,232 | 0 | 24 | 41 | 126 | Yes |
+| 40,000 | 1.3 | 98.1 | 2,155 | 47 | 41 | 105 | 230 | No |
+| 50,000 | 0.2 | 95.3 | 2,326 | 122 | 46 | 207 | 294 | No |
+| 60,000 | 0.4 | 70.6 | 1,909 | 2,303 | 58 | 600 | 582 | No |
+
+With 128 nodes a region on this machine, **no answer was good** at 12,000 queries/s, in one run of 8 s. The storage nodes' cores were full.
+With 8 routers a region instead of 2, that rate [cost 1.96 times as much](router-cost.md), in one run of an earlier commit.
+
+### Three nodes a region
+
+`--nodes-per-region 3 --rate 60000`. Every run of both commits missed the gate on `immediate` writes, and two of each that on late answers.
+The host disturbed all six runs, so they do not show whether the tails differ. `7d378a79` is this version before viewer copies, similarity and text matching.
+
+| Version | Stolen cores | Good % | Good/s per core | Late | Query | `immediate` write | Batch | Router + storage cores |
+|---|---|---|---|---|---|---|---|---|
+| This one | 0.9; 1.1 | 99.85; 99.04 | **3,202**; 3,150 | 2; 44 | 28; 34 | 76; 130 | 96; 147 | 10.4 + 8.3 |
+| `7d378a79` | 0.3; 1.7 | 99.95; 98.5 | 3,158; 3,063 | 5; 7 | 22; 35 | 56; 79 | 77; 101 | 11.4 + 7.9 |
+
+### If every write is immediate
+
+`--scenario immediate-writes` at 12,000 queries/s, with 32 nodes a region. It costs a little more than in 0.3.0, **its writes take three times as long at p99**, and no run met the gate on writes.
+This version's runs followed `slow-machines` on the same cluster, and those of 0.3.0 had a new cluster.
+
+| Version | Stolen cores | Good % | Good/s per core | Write |
+|---|---|---|---|---|
+| This one | 0.1; 4.2 | 99.999; 99.95 | 725; 683 | 193; 198 |
+| 0.3.0 | 0; 1.3 | 99.996; 99.93 | 778; 744 | 56; 69 |
+
+A repeat gave every run a new cluster, but its host took 1.5 to 5 cores. The median write in region a then took 51 to 63 ms, against 27 to 39 in 0.3.0.
+
+| Version | Stolen cores | Good % | Good/s per core | Write |
+|---|---|---|---|---|
+| This one | 2.5; 4.4 | 99.69; 99.36 | 633; 625 | 225; 271 |
+| 0.3.0 | 1.9; 5.0 | 94.8; 90.8 | 709; 651 | 164; 249 |
+
+### Faults
+
+`--scenario slow-machines` at 12,000 queries/s, with 32 nodes a region. Every node loses 5 to 40% of its time in short pauses, and every link has jitter.
+One run of this version passed every gate. Its other two, and all of `7d378a79`, missed those on good answers and refusals.
+
+| Version | Stolen cores | Good % | Refused, of about 120,000 | Late | `immediate` write | Batch |
+|---|---|---|---|---|---|---|
+| This one | 0; 4.8 | 99.71; 97.4 | 170; 1,589 | 3; 111 | 68; 86 | 157; 187 |
+| `7d378a79` | 0; 0.7 | 99.10; 98.6 | 692; 1,141 | 54; 157 | 74; 75 | 155; 160 |
+
+These are **single runs** with 32 nodes a region, at 28,000 queries/s with faults of 8 s. No feed was blank, and none of these phases reached the target of 99.9% good.
+
+| Scenario | Phase | Stolen cores | Good % | Late | `immediate` write | Batch |
+|---|---|---|---|---|---|---|
+| `kill-node` | Outage | 0.9 | 98.99 | 12 | 98 | 197 |
+| | Return | 0.8 | 99.72 | 0 | 64 | 141 |
+| `pause-node` | Outage | 0.1 | 99.83 | 4 | 119 | 165 |
+| | Return | 0 | **95.5** | 4 | 309 | 453 |
+| `kill-router` | Outage | 3.6 | 96.0 | 180 | 78 | 166 |
+| | Return | 2.6 | 97.1 | 92 | 79 | 162 |
+
+In one run, `query-overload` doubled 30,000 queries/s for 8 s, with the writes unchanged and 1.5 cores stolen. It gave 53,800 good answers a second, 9.9% of the queries failed, and 723 answers were late.
+Writes took 81 ms if `immediate` and 181 ms in batches, and 99.88% of the next 4 s were good. That is only just beyond the capacity for queries, not twice it.
+
+## Every short run of `54d38d2a`
+
+The manual has the medians. Only `immediate-writes` alternated with 0.3.0. The scenario `personalised` was not run on this machine.
+
+| Scenario | Figure | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| `immediate-writes` | Good/s per core; write p99 ms | 769; 71 | 839; 65 | 790; 61 |
+| The same with 0.3.0 | The same | 733; 53 | 827; 42 | 852; 52 |
+| Three nodes | Good %; per core; query p99; `immediate` p99 | 100; 3,112; 14.8; 44 | 99.66; 3,433; 24.1; 58 | 100; 3,202; 9.7; 40 |
+| `slow-machines` | Good %; refused; late | 99.87; 17; 2 | 99.93; 49; 0 | 99.70; 189; 96 |
+| The first search; the second | µs above idle | 962; 657 | 998; 685 | 847; 601 |
+| Autocomplete | The same | 1,074 | 1,110 | 933 |
+| Typos | The same; good % | 3,212; 34.7 | 3,210; 27.4 | 2,713; 62.0 |
+
+Of the single fault runs, the outages of `pause-node` and `kill-router` failed the gate on late answers, and the latter also that on recovery. Both returns failed that on good answers, and the router's also that on late ones.
