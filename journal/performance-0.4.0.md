@@ -262,7 +262,7 @@ Writes took 81 ms if `immediate` and 181 ms in batches, and 99.88% of the next 4
 
 ## Every short run of `54d38d2a`
 
-The manual has the medians. Only `immediate-writes` alternated with 0.3.0. The scenario `personalised` was not run on this machine.
+The manual has the medians. Only `immediate-writes` alternated with 0.3.0.
 
 | Scenario | Figure | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|---|
@@ -275,3 +275,6 @@ The manual has the medians. Only `immediate-writes` alternated with 0.3.0. The s
 | Typos | The same; good % | 3,212; 34.7 | 3,210; 27.4 | 2,713; 62.0 |
 
 Of the single fault runs, the outages of `pause-node` and `kill-router` failed the gate on late answers, and the latter also that on recovery. Both returns failed that on good answers, and the router's also that on late ones.
+
+One run of `--scenario personalised --rate 12000 --warmup 6s --duration 8s`, on another machine, failed the gates on one call, CPU ratio, good answers and late answers.
+Without writes, 29.0% of the pages were good and 61,644 late, on 9.6 router and 5.8 storage cores, with 0.2 stolen. With writes, 30.8% were good, on 11.3 and 7.6 cores, with 1.5 stolen. No lower rate was tried.
