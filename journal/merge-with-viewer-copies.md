@@ -52,6 +52,20 @@ With all of them, at a 32nd of the size, in three alternating runs on six busy c
 
 Slices of 1.5 ms between a worker's yields, instead of 0.25, gained nothing: 3.99, 3.94 and 4.72 s against 2.89, 4.09 and 3.93. The machine was busier then, which also shows how far these figures move.
 
+## The whole split afterwards
+
+One run of the first command at `3e287f38` is **not a valid measurement of the target**. Its nine storage nodes shared about 30 GB of free disk, instead of 70, and refused writes with `disk_full`.
+So they acknowledged 149 of the 180 million ops, and the generator resent 2.8 million batches, which also made queries late. The same load also took a third more CPU before the split than in the first run.
+
+| | At `873b714b`, 180 million ops | At `3e287f38`, 149 million |
+|---|---|---|
+| Until no shard was stale | 55.7 s | 27.9 s |
+| Until the digests returned equal | 63.0 s | 34.5 s |
+| Answers without a missing shard, during the merge | 99.95% | **89.2%**, and 36 feeds were blank |
+
+Counters were exact in both. In proportion, the whole backlog would take 34 s, so **the promised 30 s are not shown with 3 nodes a region on one machine**.
+The worse answers during the merge were not traced; the top tier proved only 62% of the feeds meanwhile. [With 64 machines a region](full-size-3.md), the code before these changes took 17 s.
+
 ## The price
 
 After a large merge each copy installs snapshots, one shard at a time. That costs about as much as applying the entries would have, and a lookup has one copy in its region until then.

@@ -44,7 +44,8 @@ func TestCountFromAnotherRegionNamesRemoteShards(t *testing.T) {
 	var page *api.QueryResponse
 	assertion.WaitUntil(t, time.Minute, "a page from the top tier has a count from another region", func() bool {
 		page, err = router.Query(t.Context(), api.QueryRequest{Collection: "videos", Limit: 5, Count: true, Explain: true, DeadlineMS: 1000})
-		return err == nil && page.Count.Exact && slices.ContainsFunc(page.Explain, isRemoteCount) && isFeedFromHomeTier()
+		hasExactCount := err == nil && page.Count.Exact
+		return hasExactCount && slices.ContainsFunc(page.Explain, isRemoteCount) && isFeedFromHomeTier()
 	})
 	if len(page.RemoteShards) == 0 {
 		t.Errorf("remote_shards is absent, although the calls are %+v", page.Explain)
