@@ -28,3 +28,7 @@ func TestKnownIssueMovedShardIsBrieflyStale(t *testing.T) {
 func TestKnownIssueRestartedPairWithAWrongClockRefusesWrites(t *testing.T) {
 	expectSeedViolation(t, 91185, "with not_ready under a single fault")
 }
+
+func TestKnownIssueOverlappingSplitsHideAnImmediateWrite(t *testing.T) {
+	expectSeedViolation(t, firstViewerCopySeed+5637, "read your writes violated")
+}
